@@ -42,6 +42,8 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [A store knows that it is incomplete](incomplete-store.md) | A start salvages by itself. A file beside the store finds a loss, and the node then denies nothing. |
 | [Salvage without an operator](salvage-without-an-operator.md) | A running node writes damaged records again from memory, and no unreadable file or old format ends a start. |
 | [A backup of one moment](backup-of-one-moment.md) | A copy of two indexes is a snapshot, since the store overwrites nothing. |
+| [When one copy includes another](runs-of-a-store.md) | Positions cannot tell an old directory from a new one, and names that each start draws can. |
+| [Taking memory and time before they are spent](turns.md) | A caller waits while it holds only its request, and strangers wait only for each other. |
 | [Endings](endings.md) | Deleting old records held rescues up for half a second, from the 25th minute on. The benchmark was too short to see it. |
 | [Memory for records](memory-for-records.md) | The hour's growth was the load moving wallets. Evicted records did leak, and a waiting package now takes 206 bytes. |
 | [Overpaying ladders](overpaying-ladders.md) | One of the model's four reports was a builder's half refilled pool, and three were the model's own blindness. |

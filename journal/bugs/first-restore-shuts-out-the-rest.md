@@ -1,15 +1,11 @@
 # first-restore-shuts-out-the-rest
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `unread_file_is_read_again_after_a_restore`, `later_backup_is_taken_after_an_earlier_one`
-- **Tests:** none
-
-## Known issue
-
-A later backup, or a mended file, is never read.
+- **Tests:** `unread_file_is_read_again_after_a_restore`, `later_backup_is_taken_after_an_earlier_one`, `each_backup_is_taken_once_after_each_loss_in_either_order`
 
 ## How it showed
 
@@ -21,3 +17,11 @@ A later backup, or a mended file, is never read.
 ## Cause
 
 Any backup of the node's own clears the mark (`crates/ferro/src/packages/restore.rs:68`). Unread files are recalled only while the mark is set (`crates/daemon/src/storage.rs:48`). `Head::verdict` (`origin.rs:55`) takes a complete node for one that has lost nothing since the backup. Lines are those of 5c6418f6.
+
+## Fix
+
+[A copy replaces another only if it includes it](../runs-of-a-store.md). After a loss the node includes only the copies that were restored since, so it takes a later one although the mark is gone. Every start also takes back the unread files that can now be read.
+
+## Cost
+
+Taking such a file back is a salvage, so the node is marked incomplete once more.

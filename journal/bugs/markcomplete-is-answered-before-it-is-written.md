@@ -1,16 +1,24 @@
 # markcomplete-is-answered-before-it-is-written
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of backups
 - **Cases:** `kill_after_markcomplete_keeps_it`, `markcomplete_on_a_failing_disk_is_kept_or_refused`
-- **Tests:** none
-
-## Known issue
-
-A kill undoes it, or a restore. This is `restores` 35015.
+- **Tests:** `kill_after_markcomplete_keeps_it`, `markcomplete_on_a_failing_disk_is_kept_or_refused`
 
 ## How it showed
 
-- **Steps:** Delete `saved/` and start the node. Call `markcomplete`, kill the node at the reply, and start it. Expected: complete. Got: `incomplete`. If the disk refuses writes at that moment, the call succeeds too. The disk then recovers, and a clean stop and start brings the mark back.
+A node that was killed at the reply to `markcomplete`, or just after a restore, came back incomplete. On a full disk the call succeeded, and a clean restart undid it.
+
+## Cause
+
+The node replied at once, and wrote the file later, behind every queued write. A failure was only logged.
+
+## Fix
+
+The call syncs the file first, and only then clears the mark in memory and replies. A failure is error -20, and leaves the mark. A loss that is found meanwhile leaves it too.
+
+## Cost
+
+The call waits for a sync.

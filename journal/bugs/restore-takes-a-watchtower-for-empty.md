@@ -1,16 +1,24 @@
 # restore-takes-a-watchtower-for-empty
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of backups
 - **Cases:** `restore_into_a_tower_needs_merge`
-- **Tests:** none
-
-## Known issue
-
-It revives abandoned records without `--merge`.
+- **Tests:** `restore_into_a_tower_needs_merge`
 
 ## How it showed
 
-- **Steps:** Restore a backup of armed records to a new node. Call `abandonarmed` for one, and arm another. Run the restore again, without `--merge`. Expected: it fails, as it does if the node has one pooled package. Got: "Restored 2 records, 2 saved", with no warning, and the abandoned record is `armed` again.
+A backup was restored to a new watchtower, which then abandoned one armed record. A second restore, without `--merge`, armed it again.
+
+## Cause
+
+The command counted the node's records by a plain listing, which leaves out armed records and watches.
+
+## Fix
+
+A node is empty only if a backup of it would be, which counts armed records and watches.
+
+## Cost
+
+A restore into a node with no packages takes one snapshot.
