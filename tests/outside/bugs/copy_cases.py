@@ -19,7 +19,7 @@ def is_skipped(node, file):
 def old_directory_that_has_passed_its_backup_neither_overwrites_nor_skips_it():
     with Net() as (node,):
         node.start().reaches(0).mine()
-        file, late = node.dir / "backup", Tx([coin(0)], 1_000)
+        file, late = node.dir / "packages", Tx([coin(0)], 1_000)
         node.back_up()
         node.again().reaches(1).accept(late)
         need(back_up(node, file), "the first backup failed")
