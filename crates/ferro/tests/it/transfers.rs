@@ -176,9 +176,11 @@ fn a_backup_replaces_only_its_own_and_only_while_the_node_has_lost_nothing() {
 
     // Earlier releases named no store.
     let earlier = format!("{}\n", node.call("listpackages", json!([]))["packages"][0]);
-    fs::write(&file, earlier).unwrap();
-    assert!(complaint("backup", &network[0].entry, &file).contains("no record"));
-    succeed("backup", &node.entry, &file);
+    fs::write(&file, &earlier).unwrap();
+    for node in [&network[0], node] {
+        assert!(complaint("backup", &node.entry, &file).contains("does not say whose"));
+    }
+    assert_eq!(fs::read_to_string(&file).unwrap(), earlier);
 }
 
 #[test]
