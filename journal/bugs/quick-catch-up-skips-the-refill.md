@@ -1,0 +1,20 @@
+# quick-catch-up-skips-the-refill
+
+- **State:** open
+- **Rank:** 3
+- **Kind:** broken promise
+- **Found by:** the independent test of the core
+- **Cases:** `a_builder_that_catches_up_quickly_reads_its_peers_pools`
+- **Tests:** none
+
+## Known issue
+
+A builder that was cut off, and catches up within a second, can make its next block without the transactions that it missed.
+
+## Conditions
+
+A builder misses 20 blocks and 3,000 payments, and is asked for a block as soon as it has the tip. The block is empty, although rule 7 says that a builder which has fallen behind first reads its peers' pools. If it is also paused for 2 s, the block has them all. With timed blocks, its turn would have to come just after it has caught up.
+
+## Cause
+
+Only a start, a pause or being unready makes a refill due (`crates/node/src/building/refill.rs`). A node that is behind becomes unready only after a second (`LAG` in `crates/sync/src/readiness/mod.rs`).
