@@ -54,6 +54,13 @@ class Group:
         wait(is_well, "a healthy group", 30)
         return sorted(self.members, key=lambda it: role(it) != "leader")
 
+    def depose(self, member):
+        if role(member) == "leader":
+            member.kill()
+            wait(lambda: "leader" in map(role, self.members), "another leader")
+            member.again()
+        need(self.leader_first()[0] is not member, "the wrong member leads")
+
     def block(self, *txs, by=None, at=None):
         """A block of just `txs`."""
         builder = by or self.builder
@@ -262,11 +269,7 @@ def disarming_of_a_fired_record(fee):
     """Only one follower pools what pays under 10 sat/vB. Returns what was listed as armed, and the endings that were told."""
     with Group(settings=["", *["[pool]\nmin_relay_sat_per_vbyte = 10\n"] * 2]) as group:
         gateway, low, funding = group.gateway, group.members[0], {"txid": coin(0).txid, "vout": 0}
-        if role(low) == "leader":
-            low.kill()
-            wait(lambda: "leader" in map(role, group.members), "another leader")
-            low.again()
-        need(group.leader_first()[0] is not low, "the wrong member leads")
+        group.depose(low)
         cheat, events = Tx([coin(0)], fee), listen(gateway)
         justice = Tx([cheat.out(0)], fee)
         gateway.armpackage([justice.hex], funding), group.builder.accept(cheat)
@@ -322,6 +325,30 @@ def gateway_says_to_try_again_while_its_builder_is_down():
             group.gateway.mine(1)
         except RpcError as error:
             promise(error.code == -28, f"with its builder down for a moment, the gateway answers {error}")
+
+
+def fee_after_a_rival_has_died(is_follower_late):
+    """A block conflicts a rival of 3,000,000 sat. One follower takes a second or two to validate that block."""
+    with Group(settings=["[chain]\nsignature_extra_hashes = 40000\n", "", ""]) as group:
+        slow, *quick = group.members
+        group.depose(slow)
+        rival, rungs = Tx([coin(0), coin(1)], 3_000_000), rungs_of(coin(0))
+        group.builder.accept(rival), group.builder.abandonpackage(rival.txid)
+        wait(lambda: slow.holds(rival), "the rival to spread")
+        group.block(Tx([coin(n) for n in range(1, 600)], 100_000), at=[group.gateway, *(quick if is_follower_late else group.members)])
+        need(not group.gateway.holds(rival) and slow.holds(rival) == is_follower_late, "the pools are not as planned")
+        answer = group.gateway.submitladder([], hexes(rungs), 1_000)
+        need(answer["package_msg"] == "success" and rungs[0].wtxid in answer["tx-results"], "the ladder did not start on its first rung")
+        slow.reaches(2)
+        time.sleep(1)
+        return fee_at(group.builder, rungs)
+
+
+@case
+def follower_that_is_late_for_a_block_raises_no_ladder():
+    need(fee_after_a_rival_has_died(False) == 1_000, "the ladder climbed although every member had the block")
+    fee = fee_after_a_rival_has_died(True)
+    promise(fee == 1_000, f"it was acknowledged at 1000 sat with no live rival, and pays {fee} before any block")
 
 
 if __name__ == "__main__":
