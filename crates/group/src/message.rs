@@ -42,6 +42,11 @@ pub(crate) enum Message {
     Piece(Piece),
     PieceAck(PieceAck),
     Note(Bytes),
+    /// The entries that follow the receiver's last, from a member that cannot lead.
+    Lent {
+        after: Position,
+        entries: Vec<Entry>,
+    },
 }
 
 /// Says where a member stands. It opens a session, and is the question and the answer of recovery.
@@ -118,6 +123,9 @@ impl Message {
                 bytes.u8(3).u64(ack.transfer).varint(ack.taken).flag(ack.is_done)
             }
             Self::Note(note) => write_blob(bytes.u8(4), note),
+            Self::Lent { after, entries } => {
+                write_position(bytes.u8(5), *after).list(entries, write_entry)
+            }
         };
         bytes
     }
@@ -145,6 +153,10 @@ impl Message {
                 is_done: reader.flag()?,
             }),
             4 => Self::Note(read_blob(&mut reader)?),
+            5 => {
+                let after = read_position(&mut reader)?;
+                Self::Lent { after, entries: read_entries(&mut reader, after.index)? }
+            }
             kind => return Err(WireError::UnknownKind(kind)),
         };
         reader.finish()?;
@@ -234,11 +246,7 @@ fn read_raft(reader: &mut Reader<'_>) -> Result<RaftMessage, WireError> {
         context: read_blob(reader)?,
         ..RaftMessage::default()
     };
-    let mut index = message.index;
-    let entries = reader.list(1 << 20, |reader| {
-        index = index.checked_add(1).ok_or(WireError::Invalid("index"))?;
-        read_entry(reader, index)
-    })?;
+    let entries = read_entries(reader, message.index)?;
     // A read has no term, and its one entry names it. Raft takes any other message without a term for its own.
     let is_valid = match message.msg_type {
         MessageType::MsgReadIndex => entries.len() == 1 && message.term == 0,
@@ -246,6 +254,14 @@ fn read_raft(reader: &mut Reader<'_>) -> Result<RaftMessage, WireError> {
     };
     message.entries = entries.into();
     is_valid.then_some(message).ok_or(WireError::Invalid("message of Raft"))
+}
+
+/// Reads the entries that follow `index`.
+fn read_entries(reader: &mut Reader<'_>, mut index: u64) -> Result<Vec<Entry>, WireError> {
+    reader.list(1 << 20, |reader| {
+        index = index.checked_add(1).ok_or(WireError::Invalid("index"))?;
+        read_entry(reader, index)
+    })
 }
 
 pub(crate) fn write_entry<'a>(bytes: &'a mut Vec<u8>, entry: &Entry) -> &'a mut Vec<u8> {

@@ -3,6 +3,7 @@
 mod applying;
 mod doubting;
 mod leading;
+mod lending;
 mod receiving;
 mod reporting;
 mod returning;

@@ -29,6 +29,7 @@ impl Member {
             Message::Piece(piece) => self.handle_piece(from, piece),
             Message::PieceAck(ack) => self.handle_piece_ack(from, ack),
             Message::Note(note) => self.take_note(from, note),
+            Message::Lent { after, entries } => self.handle_lent(after, &entries),
         }
         Ok(())
     }
@@ -72,6 +73,9 @@ impl Member {
         if let Some(term) = self.recovery.review(&self.sessions, self.now) {
             tracing::info!(term, "the other members have answered");
             self.take_term(term);
+        }
+        if hello.has_recovered {
+            self.lend_entries(from, hello.report);
         }
     }
 

@@ -4,6 +4,7 @@ mod faults;
 mod machine;
 mod reading;
 mod scenes;
+mod stalls;
 mod world;
 
 use std::cell::Cell;
