@@ -1,15 +1,11 @@
 # gateway-refuses-by-a-lower-tip-than-it-shows
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Found by:** the independent test of groups
 - **Cases:** `gateway_refuses_nothing_by_a_lower_tip_than_it_shows`
-- **Tests:** none
-
-## Known issue
-
-A valid rescue gets a final refusal.
+- **Tests:** `a_leader_below_the_tip_that_was_shown_refuses_nothing_for_good`
 
 ## How it showed
 
@@ -20,3 +16,13 @@ A valid rescue gets a final refusal.
 ## Cause
 
 Only reads are compared with the work that has been shown (`crates/gateway/src/reads.rs`, `ask`). Any refusal of the leader is a verdict (`changes.rs:302`). Lines are those of 5c6418f6.
+
+## Fix
+
+Changes now go by the same test of the tip as reads. While the leader is not known to have the blocks that were shown, or is on a rival tip with the same work, none of its refusals is a verdict, except for a call that cannot be decoded. That holds for packages, payments, ladders and armings, and for a lone node. The gateway parks a submission at every member, and asks again once the leader has the block or another leads. If its time runs out, the client gets -20 or -28, with any quote.
+
+A success still stands, even for a double spend of that block's payment. It is true, since the record is on a majority of disks, and becomes `conflicted` with the block. Keeping all calls from such a leader would stop the rescues of a lone node, which cannot park.
+
+## Cost
+
+While the leader lacks a shown block, a call that it refuses takes five times `patience_ms` and gets no final answer.

@@ -1,15 +1,11 @@
 # many-firings-stop-all-commits
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** crash or hang
 - **Found by:** the independent test of groups
 - **Cases:** `group_commits_while_many_armed_ladders_fire`
-- **Tests:** none
-
-## Known issue
-
-For 55 s, at 100 Mbit/s, with no fault.
+- **Tests:** `a_group_commits_while_it_adopts_more_firings_than_its_links_carry_in_a_second`
 
 ## How it showed
 
@@ -20,3 +16,13 @@ For 55 s, at 100 Mbit/s, with no fault.
 ## Cause
 
 Each member sends the leader its parked records, 128 or 1 MiB every 10 ms, and all of them again after 250 ms (`crates/saved/src/calls/member/parking.rs:34-38`, `:178`). It does not wait for them to arrive. The copies queue on the log's own link, up to 128 MiB (`crates/node/src/group/channel.rs:13`). The follower's acknowledgements wait behind them, so commits slow down, and so the records stay parked and are sent again. Lines are those of 5c6418f6.
+
+## Fix
+
+A member may have only a window of notes on their way to the leader, whatever they ask for: adoptions, climbs, ancestors or its own rows. The leader's notes to itself count too, since their entries fill the links in the other direction. A note has about 32 KiB in place of 1 MiB, and climbs go first. [The design](../notes-and-restraint.md#notes) has the options.
+
+## Cost
+
+Adoption now starts at 64 KiB a round trip, and doubles until the links begin to queue. By reasoning, members that are 100 ms apart lose about a second before they are at full speed. That was not measured. No format or message has changed.
+
+With 5,000 ladders at 20 Mbit/s, the longest wait for a commit was 0.5 s in one run of a debug build. It had been 40 s.
