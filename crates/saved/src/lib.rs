@@ -332,6 +332,9 @@ impl Saved {
     pub fn drain_outputs<T: From<Output>>(&mut self, outputs: &mut VecDeque<T>, now: Moment) {
         let mut push = |output: Output| outputs.push_back(output.into());
         let ladders = self.reconciler.ladders.count() + self.calls.writing.ladders;
+        for record in self.reconciler.records.just_saved.drain(..) {
+            self.watcher.handle_saved(&record);
+        }
         let store = &mut self.reconciler.records.store;
         std::iter::from_fn(|| store.poll_write(ladders, now))
             .map(Output::Write)
@@ -377,7 +380,7 @@ impl Saved {
         cx: &mut Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
         match status::status(&mut self.reconciler, txid, cx)? {
-            None => self.armed_status(txid),
+            None => self.armed_status(txid, cx),
             status => Ok(status),
         }
     }

@@ -91,8 +91,13 @@ pub(super) fn load(
     watcher.finish_loading();
     reader.spares().iter().for_each(|(key, bytes)| loader.take_spare(*key, bytes, chain));
     loader.finish_background_writes(chain);
+    result?;
+    let Records { catalog, store, .. } = &mut reconciler.records;
+    if !catalog.is_of_member() {
+        watcher.run_alone(StartupIndex::is_salvage_mark(store)?, store)?;
+    }
     // A deleted record's serial is not used again: a salvage can bring back its record state, or what it ended.
-    result.map(|()| next_serial.max(Serial(reader.position())))
+    Ok(next_serial.max(Serial(reader.position())))
 }
 
 /// Makes all that a node saved as a group's member its own, now that it runs alone. Those serials would

@@ -106,19 +106,42 @@ pub(super) struct Rung {
     pub(super) priority: Priority,
 }
 
-/// What the deadline of an armed ladder is counted from. That of a package is empty.
-#[derive(Clone, Debug)]
+/// What a record keeps of its arming.
+#[derive(Clone, Debug, Default)]
 pub(super) struct Fuse {
-    /// Those that were missing when it was armed.
-    pub(super) parents: Box<[Txid]>,
+    /// The record's own timestamp is that of its firing, since it has outlasted the calls in between.
+    pub(super) armed_at: Timestamp,
+    /// Whether it repeats a submission, which a pool has judged.
+    pub(super) is_judged: bool,
+    /// A ladder's deadline is this many blocks after the start.
     pub(super) blocks: u32,
+    pub(super) start: CountStart,
+}
+
+/// What the deadline of an armed ladder is counted from. It is chosen once, when the ladder first fires.
+#[derive(Clone, Debug, Default)]
+pub(super) struct CountStart {
+    /// The count starts with the first of these to confirm, and no lower than `least_height`.
+    pub(super) parents: Box<[Txid]>,
+    pub(super) least_height: u32,
+    /// The last block that its locks kept it out of. If the count would end by then, it starts there.
+    pub(super) locked_height: u32,
 }
 
 impl Fuse {
     /// A parent that is not in the chain counts as being in the next block. `None` if there is no parent.
     pub(super) fn deadline_height(&self, chain: &dyn ChainView) -> Option<u32> {
         let height = |txid| chain.confirmed_height(txid).unwrap_or(chain.tip().height + 1);
-        Some(self.parents.iter().map(height).max()?.saturating_add(self.blocks))
+        Some(self.counted_from(self.start.parents.iter().map(height).min()?))
+    }
+
+    /// The deadline, if the first of its parents confirms at this height.
+    pub(super) fn counted_from(&self, height: u32) -> u32 {
+        let CountStart { least_height, locked_height, .. } = self.start;
+        match height.max(least_height).saturating_add(self.blocks) {
+            deadline if deadline > locked_height => deadline,
+            _ => locked_height.saturating_add(self.blocks),
+        }
     }
 }
 
@@ -202,7 +225,12 @@ impl Record {
 
     /// Whether a pool has judged it as it stands. Only such a record ends others.
     pub(super) fn is_of_a_call(&self) -> bool {
-        !self.is_remainder && self.fuse.is_none()
+        !self.is_remainder && self.fuse.as_ref().is_none_or(|fuse| fuse.is_judged)
+    }
+
+    /// When its wallet asked for it. Of two copies, the later call's counts.
+    pub(super) fn called_at(&self) -> Timestamp {
+        self.fuse.as_ref().map_or(self.timestamp, |fuse| fuse.armed_at)
     }
 
     /// Whether its call may have known of a record with a lower timestamp.

@@ -43,6 +43,8 @@ pub(super) struct Records {
     pub(super) next_serial: Serial,
     /// How many [remainders](super::remainder) and fired records have been saved since the start.
     pub(super) made_without_calls: u64,
+    /// What has been saved since the watcher last looked for the armed records that this ends.
+    pub(super) just_saved: Vec<Arc<Record>>,
     /// Records grow only while all of them take less than this. It is half of the quota, and shared
     /// ancestors get a quarter, so no reorganization takes the last quarter from new packages.
     growth_limit_bytes: u64,
@@ -60,6 +62,7 @@ impl Records {
             shared: SharedAncestors::new(shared_bytes),
             next_serial: Serial(0),
             made_without_calls: 0,
+            just_saved: Vec::new(),
             growth_limit_bytes: (settings.quota_bytes / 2).max(MIN_ROOM_BYTES),
             taken_from_height: None,
         }

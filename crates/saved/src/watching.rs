@@ -2,13 +2,15 @@
 
 use ferro_chain::{Chain, Txid};
 use ferro_pool::Pool;
+use ferro_pool::blockers::Subject;
 
+use super::catalog::Entry;
 use super::watch::{
     Armed, ArmedPage, ArmedQuery, KEYS, ScanContext, SearchOutcome, SpendCursor, SpendPage,
     WatchChange, WatchStats,
 };
 use super::{Builders, LocalStatus, PackageState, PackageStatus, Saved, Sequence};
-use crate::{CallId, Reply, Routing, SearchJob, StorageError};
+use crate::{CallId, Context, Reply, Routing, SearchJob, StorageError, Submitter};
 
 impl Saved {
     /// Has the scan for spends begin. Call it once, after a start.
@@ -24,10 +26,21 @@ impl Saved {
         self.watcher.handle_call(id, change, routing);
     }
 
-    /// The reply to a late arming, if its wallet has abandoned one of its transactions since.
+    /// The reply to a late arming, if a call that it did not know of names its transactions or spends their coins.
     pub fn void_arming(&self, armed: &Armed, routing: Option<Routing>) -> Option<Reply> {
-        let has_ended = self.reconciler.records.is_abandoned_after(&armed.txids, routing?.after);
-        has_ended.then(|| Reply::Void { committed: self.highest_index(), has_ended })
+        let (catalog, committed) = (&self.reconciler.records.catalog, self.highest_index());
+        let after = Some(routing?.after).filter(|after| *after < committed)?;
+        let is_unknown = |entry: &Entry| {
+            let is_call = !entry.was_armed && (entry.is_of_group || !catalog.is_of_member());
+            let is_own = entry.submitter == Submitter::Wallet && catalog.is_committed(entry);
+            is_call && is_own && entry.index() > after
+        };
+        let arming = armed.open().ok()?;
+        let subjects = armed.txids.iter().copied().map(Subject::Tx);
+        let mut kin =
+            subjects.chain(arming.coins().map(Subject::Coin)).flat_map(|it| catalog.find(it));
+        kin.any(|(_, entry)| is_unknown(entry))
+            .then_some(Reply::Void { committed, has_ended: true })
     }
 
     /// Takes what a [`SearchJob`] found.
@@ -61,25 +74,26 @@ impl Saved {
     }
 
     pub(super) fn may_be_armed(&self, txid: Txid) -> bool {
-        self.watcher.is_arming(txid)
-            || self.watcher.armed_with(txid, &self.reconciler.records.store) != Ok(None)
+        self.watcher.may_hold(txid, &self.reconciler.records.store)
     }
 
-    pub(super) fn armed_status(&self, txid: Txid) -> Result<Option<LocalStatus>, StorageError> {
-        Ok(self.watcher.armed_with(txid, &self.reconciler.records.store)?.map(
-            |(armed, timestamp)| {
-                let status = PackageStatus {
-                    state: PackageState::Armed,
-                    txids: armed.shown_txids().into(),
-                    timestamp,
-                    confirmations: 0,
-                    refusal: None,
-                    missing: None,
-                    builders: Builders::default(),
-                };
-                LocalStatus { status, parcel: None, own_refusal: None, state_key: None }
-            },
-        ))
+    pub(super) fn armed_status(
+        &self,
+        txid: Txid,
+        cx: &Context<'_>,
+    ) -> Result<Option<LocalStatus>, StorageError> {
+        Ok(self.watcher.armed_with(txid, &self.reconciler, cx)?.map(|(armed, timestamp)| {
+            let status = PackageStatus {
+                state: PackageState::Armed,
+                txids: armed.shown_txids().into(),
+                timestamp,
+                confirmations: 0,
+                refusal: None,
+                missing: None,
+                builders: Builders::default(),
+            };
+            LocalStatus { status, parcel: None, own_refusal: None, state_key: None }
+        }))
     }
 
     /// A page of the spends that the cursor does not cover. `None` while the scan has yet to look.

@@ -287,6 +287,7 @@ impl Calls {
         let saves = entries.iter().copied().zip([own].into_iter().chain(remainders));
         let added = apply(saves, &relations.ends, reconciler, cx);
         let slot = added[0].0;
+        reconciler.records.just_saved.push(added[0].1.clone());
         if record_state != written {
             reconciler.records.write_record_state(slot, record_state);
         }

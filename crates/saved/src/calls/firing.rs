@@ -5,40 +5,59 @@
 
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
+use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
 
 use super::Calls;
 use super::apply::add;
-use super::draft::{body_of, settled_state};
+use super::draft::{body_of, imported_progress, settled_state};
 use super::effects::Save;
 use super::horizon::rise_above_kin;
-use super::relations::Handle;
+use super::import::{MAX_SKEW_US, take_over};
+use super::relations::{Handle, spenders};
 use super::survey::Survey;
 use crate::StorageError;
 use crate::ancestors::{missing_from, pooled_tx};
-use crate::catalog::Entry;
+use crate::catalog::{Catalog, Entry};
 use crate::chain_status::{Outlook, RungOutlook};
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState};
+use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
 use crate::record::{Fuse, Record, RecordKind, Terms, Timestamp};
+use crate::records::Records;
 
-/// An armed package or ladder whose parents exist, and whose locks have ended.
+/// An armed package or ladder, as it fires or would.
+#[derive(Default)]
 pub(crate) struct Fired {
     /// The package, or the ladder's parents.
     pub txs: Vec<Tx>,
     pub children: Vec<Tx>,
-    /// For a ladder, the parents that were missing, and how many blocks after them it must confirm.
-    pub deadline: Option<(Vec<Txid>, u32)>,
-    /// The highest index when it was armed.
-    pub after: u64,
+    pub fuse: Fuse,
+    /// The parents that were missing when it was armed.
+    pub awaited: Vec<Txid>,
+    /// That of the change which armed it.
+    pub index: u64,
+}
+
+/// How an armed record stands to the ordinary ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// Some of it is in none.
+    Needed,
+    /// Its successor has yet to be written or committed.
+    Saving,
+    /// Its successor is durable, or would have been buried.
+    Settled,
+    /// Later calls have ended all of it.
+    Ended(Ending),
 }
 
 impl Calls {
     /// Does nothing if it has been done before, or if a later call has ended the record.
     pub(crate) fn fire(&mut self, fired: Fired, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
-        let timestamp = self.sequencer.timestamp(cx.clock);
+        let timestamp = self.timestamp(cx.clock);
         let saved = fired.bodies(timestamp, reconciler, cx).and_then(|bodies| {
             bodies.into_iter().try_for_each(|body| save_and_offer(body, reconciler, cx))
         });
@@ -47,34 +66,76 @@ impl Calls {
         }
     }
 
-    /// Whether the armed record is no longer needed: its successor is committed, or would have ended.
-    pub(crate) fn is_settled(
-        &self,
-        fired: &Fired,
-        reconciler: &Reconciler,
-        cx: &Context<'_>,
-    ) -> bool {
-        let (record, records) = (fired.record(Timestamp::default(), cx), &reconciler.records);
-        let is_written = |slot| {
-            let entry = &records.catalog[slot];
-            entry.is_wanted() && records.store.unwritten(entry.serial.body_key()).is_none()
-        };
-        let is_over =
-            |found: Survey| found.ended_by.is_some() || found.copy.is_some_and(is_written);
-        Survey::of(&record, &|entry| entry.index() > fired.after, reconciler, cx).is_ok_and(is_over)
-            || is_buried(&record, reconciler, cx)
+    /// The next in the one order of all calls.
+    pub(crate) fn timestamp(&mut self, clock: Clock) -> Timestamp {
+        self.sequencer.timestamp(clock)
+    }
+
+    /// Has the next calls follow a row that a clock has stamped which was a little ahead of this one.
+    pub(crate) fn follow(&mut self, Timestamp(row_us): Timestamp, clock: Clock) {
+        let unix_ms = row_us / 1_000;
+        if (1..MAX_SKEW_US / 1_000).contains(&unix_ms.saturating_sub(clock.unix_ms)) {
+            self.timestamp(Clock { unix_ms: unix_ms + 1, ..clock });
+        }
     }
 }
 
 impl Fired {
-    /// Its own, or else those of what a later bump has left of it.
-    fn bodies(
+    /// When it was armed, or just after the related records if those are higher.
+    pub fn stamp_above_kin(&self, catalog: &Catalog) -> Timestamp {
+        let mut record = self.record(self.fuse.armed_at, 0);
+        rise_above_kin(&mut record, catalog);
+        record.timestamp
+    }
+
+    pub fn standing(
         &self,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Standing, StorageError> {
+        let (ending, parts) = self.what_is_left(self.bare_body(), reconciler, cx)?;
+        let (records, mut standing) = (&reconciler.records, Standing::Settled);
+        let is_durable = |entry: &Entry| {
+            records.catalog.is_committed(entry)
+                && records.store.unwritten(entry.serial.body_key()).is_none()
+        };
+        for Body { record, .. } in &parts {
+            match successors(record, records)? {
+                found if found.iter().any(is_durable) || is_buried(record, reconciler, cx) => {}
+                found if found.is_empty() => return Ok(Standing::Needed),
+                _ => standing = Standing::Saving,
+            }
+        }
+        Ok(ending.filter(|_| parts.is_empty()).map_or(standing, Standing::Ended))
+    }
+
+    /// Whether later calls have left it this transaction.
+    pub fn keeps(
+        &self,
+        txid: Txid,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<bool, StorageError> {
+        let (_, parts) = self.what_is_left(self.bare_body(), reconciler, cx)?;
+        Ok(parts.iter().any(|part| part.record.names().any(|name| name == txid)))
+    }
+
+    /// Its own, or else those of what later bumps have left of it.
+    fn bodies(
+        mut self,
         timestamp: Timestamp,
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Vec<Body>, StorageError> {
-        let mut record = self.record(timestamp, cx);
+        // Whoever arms it again after it has fired means the same count.
+        if self.awaited.is_empty()
+            && let Some((_, held)) = reconciler.records.repeat_of(&self.record(timestamp, 0))?
+            && let Some(fuse) = &held.fuse
+        {
+            self.fuse.start = fuse.start.clone();
+        }
+        let deadline = self.fuse.deadline_height(cx.chain).unwrap_or(self.fuse.counted_from(0));
+        let mut record = self.record(timestamp, deadline);
         if is_buried(&record, reconciler, cx) {
             return Ok(Vec::new());
         }
@@ -82,30 +143,77 @@ impl Fired {
         shed_excess(&mut record);
         set_priorities(&mut record, cx);
         rise_above_kin(&mut record, &reconciler.records.catalog);
-        // An abandonment ends the armed record first. So any that is here already came before the arming.
-        let is_later = |entry: &Entry| {
-            let is_abandoned_copy = entry.is_abandoned && entry.id == record.id();
-            entry.index() > self.after
-                && entry.kind != RecordKind::Abandonment
-                && !is_abandoned_copy
-        };
-        let survey = Survey::of(&record, &is_later, reconciler, cx)?;
-        record.after = cx.log.is_some().then(|| reconciler.records.highest_index());
-        let (body, _) = body_of(record, cx);
-        Ok(survey.ending(&body, reconciler, cx)?.map_or(vec![body], |(_, parts)| parts))
+        Ok(self.what_is_left(body_of(record, cx).0, reconciler, cx)?.1)
     }
 
-    fn record(&self, timestamp: Timestamp, cx: &Context<'_>) -> Record {
-        let (parents, blocks) = self.deadline.clone().unwrap_or_default();
-        let fuse = Fuse { parents: parents.into(), blocks };
-        let deadline_height =
-            fuse.deadline_height(cx.chain).unwrap_or(cx.tip_height().saturating_add(blocks));
+    /// How the calls after its arming have ended its `body`, if they have, and what goes on of that.
+    fn what_is_left(
+        &self,
+        body: Body,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<(Option<Ending>, Vec<Body>), StorageError> {
+        let records = &reconciler.records;
+        let (mut first_ending, mut open, mut left) = (None, vec![body], Vec::new());
+        while let Some(body) = open.pop() {
+            let copies = records.copies_of(&body.record)?;
+            let is_later = |entry: &Entry| match copies
+                .iter()
+                .find(|(slot, _)| records.catalog[*slot].serial == entry.serial)
+            {
+                Some((_, copy)) => copy.called_at() >= self.fuse.armed_at,
+                None => self.may_be_ended_by(entry, records),
+            };
+            let survey = Survey::of(&body.record, &is_later, reconciler, cx)?;
+            match survey.ending(&body, reconciler, cx)? {
+                Some((ending, parts)) => {
+                    first_ending.get_or_insert(ending);
+                    open.extend(parts);
+                }
+                None => left.push(body),
+            }
+        }
+        Ok((first_ending, left))
+    }
+
+    /// A later call can end it only if that shows when the call is made. Its fee is unknown while a parent is
+    /// missing, so a bump must spend from those parents too. A payment from its fee coin is only its rival.
+    fn may_be_ended_by(&self, entry: &Entry, records: &Records) -> bool {
+        let spends_from = |parent: &Txid| {
+            let coins = self.txs.iter().chain(&self.children).flat_map(Tx::outpoints);
+            (coins.filter(|coin| coin.txid == *parent))
+                .flat_map(|coin| spenders(coin, &records.catalog))
+                .any(|(_, spender)| spender.serial == entry.serial)
+        };
+        // A call that was held up on its way is stamped when it arrives.
+        let is_late = || {
+            let slot = records.catalog.slot_of(entry.serial).filter(|_| entry.index() > self.index);
+            let after = slot.and_then(|slot| records.get(slot).ok()?.after);
+            after.is_some_and(|after| after < self.index)
+        };
+        entry.timestamp > self.fuse.armed_at
+            && (entry.kind == RecordKind::Abandonment
+                || self.awaited.iter().all(spends_from) && !is_late())
+    }
+
+    fn bare_body(&self) -> Body {
+        Body::new(self.record(self.fuse.armed_at, 0), Default::default())
+    }
+
+    fn record(&self, timestamp: Timestamp, deadline_height: u32) -> Record {
         let terms = Terms::of_children(&self.children, deadline_height);
         Record {
-            fuse: Some(Box::new(fuse)),
-            ..Record::new(timestamp, terms, self.txs.clone().into())
+            fuse: Some(Box::new(self.fuse.clone())),
+            ..Record::new(timestamp.max(self.fuse.armed_at), terms, self.txs.clone().into())
         }
     }
+}
+
+/// The wanted copies that answer for a fired record: those of its own arming, or of a later call.
+fn successors(record: &Record, records: &Records) -> Result<Vec<Entry>, StorageError> {
+    let mut copies = records.copies_of(record)?;
+    copies.retain(|(_, copy)| record.is_remainder || copy.called_at() >= record.called_at());
+    Ok(copies.iter().map(|(slot, _)| records.catalog[*slot]).filter(Entry::is_wanted).collect())
 }
 
 fn is_buried(record: &Record, reconciler: &Reconciler, cx: &Context<'_>) -> bool {
@@ -128,15 +236,25 @@ fn save_and_offer(
     reconciler: &mut Reconciler,
     cx: &mut Context<'_>,
 ) -> Result<(), StorageError> {
-    let records = &mut reconciler.records;
-    let copy = records.repeat_of(&body.record)?.map(|(slot, _)| slot);
-    if copy.is_some_and(|slot| records.catalog[slot].is_wanted()) {
+    if !successors(&body.record, &reconciler.records)?.is_empty() {
         return Ok(());
     }
+    let (copy, held) = reconciler.records.repeat_of(&body.record)?.unzip();
+    let mut record_state = RecordState::default();
+    if let Some(slot) = copy.filter(|slot| reconciler.records.catalog[*slot].is_wanted()) {
+        take_over(&mut body, slot, &reconciler.records, cx)?;
+        record_state.progress = imported_progress(record_state, copy, reconciler);
+        record_state.logged_rung = reconciler.records.catalog[slot].logged_rung;
+        if let Some((fuse, held)) = body.record.fuse.as_mut().zip(held) {
+            fuse.is_judged = held.is_of_a_call();
+        }
+    }
+    let records = &mut reconciler.records;
+    body.record.after = cx.log.is_some().then(|| records.highest_index());
     let repeats = copy.map(|slot| Handle::of(slot, &records.catalog));
     let repeats = repeats.filter(|old| !old.serial.is_logged());
     body.replaces.extend(repeats.map(|old| old.serial));
-    let (serial, record_state) = (records.take_serial(), RecordState::default());
+    let serial = records.take_serial();
     let entry = records.put_later(serial, &body, record_state);
     records.made_without_calls += 1;
     let (slot, record) = add(entry, Save { body, record_state, repeats }, reconciler, cx);

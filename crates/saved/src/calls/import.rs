@@ -8,18 +8,19 @@ use super::draft::{PendingRecord, Then, imported_progress, keep_ancestors, settl
 use super::request::ImportOutcome;
 use super::stop::Stop;
 use super::survey::Survey;
-use crate::catalog::{Catalog, Entry};
+use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::context::Context;
-use crate::disk::format::{RecordState, Serial};
+use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Terms, Timestamp};
+use crate::records::Records;
 use crate::transfer::Import;
 use crate::{Reply, StorageError};
 
 /// A timestamp that is this far ahead of our clock, ten minutes, comes from a clock that disagrees with ours.
-const MAX_SKEW_US: u64 = 600_000_000;
+pub(super) const MAX_SKEW_US: u64 = 600_000_000;
 
 /// Which records came before and after one from a backup.
 pub(super) fn survey(
@@ -96,20 +97,32 @@ pub(super) fn draft(
         return stop(ImportOutcome::Buried);
     }
     if let Some(copy) = survey.copy {
-        // Its node may not have seen the reorganization that gave this one its ancestors.
-        let held = records.read(copy)?;
-        keep_ancestors(&mut body, &held);
-        keep_witnesses(&mut body.record, &held.record, cx);
-        shed_excess(&mut body.record);
-        if catalog[copy].is_wanted() && catalog[copy].kind == RecordKind::Package {
-            body.record.terms = Terms::Package;
-        }
+        take_over(&mut body, copy, records, cx)?;
     }
     let then = Then::Import { is_settled: state.settled_height().is_some(), parts };
     let mut draft = PendingRecord { body, record_state, relations, then, needs_blocks: false };
     draft.record_state.progress =
         imported_progress(record_state, draft.repeated(reconciler), reconciler);
     Ok(draft)
+}
+
+/// Gives a record that no pool has judged all that is worth keeping of the copy whose place it takes.
+pub(super) fn take_over(
+    body: &mut Body,
+    copy: RecordSlot,
+    records: &Records,
+    cx: &Context<'_>,
+) -> Result<(), StorageError> {
+    let catalog = &records.catalog;
+    // Its node may not have seen the reorganization that gave this one its ancestors.
+    let held = records.read(copy)?;
+    keep_ancestors(body, &held);
+    keep_witnesses(&mut body.record, &held.record, cx);
+    shed_excess(&mut body.record);
+    if catalog[copy].is_wanted() && catalog[copy].kind == RecordKind::Package {
+        body.record.terms = Terms::Package;
+    }
+    Ok(())
 }
 
 /// The outcome, if the records that are here leave no place for this one.

@@ -13,7 +13,9 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
 use crate::limits::MAX_TXS;
-use crate::record::{Fuse, MAX_RUNGS, PackageId, Record, Rung, Submitter, Terms, Timestamp};
+use crate::record::{
+    CountStart, Fuse, MAX_RUNGS, PackageId, Record, Rung, Submitter, Terms, Timestamp,
+};
 use crate::remainder::Survivors;
 use crate::seen::Seen;
 
@@ -42,8 +44,10 @@ mod tag {
     pub const REMAINDER: u8 = 4;
     pub const BEATEN: u8 = 5;
     pub const LOST_AFTER: u8 = 6;
-    pub const FUSE: u8 = 7;
+    /// A fuse with only its parents and its blocks. It is no longer written.
+    pub const BARE_FUSE: u8 = 7;
     pub const WHOLE: u8 = 8;
+    pub const FUSE: u8 = 9;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -281,7 +285,9 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     extend(tag::WHOLE, whole.is_some(), &|value| whole.iter().for_each(|id| _ = value.u64(id.0)));
     if let Some(fuse) = &record.fuse {
         extend(tag::FUSE, true, &|value| {
-            _ = value.list(&fuse.parents, Writer::txid).u32(fuse.blocks)
+            let CountStart { parents, least_height, locked_height } = &fuse.start;
+            value.list(parents, Writer::txid).u32(*least_height).u32(*locked_height);
+            value.u32(fuse.blocks).u64(fuse.armed_at.0).flag(fuse.is_judged);
         });
     }
     bytes.u8(0);
@@ -299,15 +305,32 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::REMAINDER => record.is_remainder = true,
             tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),
             tag::WHOLE => record.whole = Some(PackageId(value.u64()?)),
-            tag::FUSE => {
-                let parents = value.list(usize::MAX, Reader::txid)?.into();
-                record.fuse = Some(Box::new(Fuse { parents, blocks: value.u32()? }));
-            }
+            tag::BARE_FUSE => record.fuse = Some(Box::new(read_bare_fuse(record, &mut value)?)),
+            tag::FUSE => record.fuse = Some(Box::new(read_fuse(&mut value)?)),
             _ => return Err(WireError::Invalid("extension of a record")),
         }
         value.finish()?;
     }
     Ok(())
+}
+
+fn read_fuse(reader: &mut Reader<'_>) -> Result<Fuse, WireError> {
+    let parents = reader.list(usize::MAX, Reader::txid)?.into();
+    Ok(Fuse {
+        start: CountStart { parents, least_height: reader.u32()?, locked_height: reader.u32()? },
+        blocks: reader.u32()?,
+        armed_at: Timestamp(reader.u64()?),
+        is_judged: reader.flag()?,
+    })
+}
+
+/// With several parents, its deadline stays no earlier than it was when it fired.
+fn read_bare_fuse(record: &Record, reader: &mut Reader<'_>) -> Result<Fuse, WireError> {
+    let (parents, blocks) = (reader.list(usize::MAX, Reader::txid)?, reader.u32()?);
+    let deadline = record.deadline_height().filter(|_| parents.len() != 1);
+    let least_height = deadline.unwrap_or(0).saturating_sub(blocks);
+    let start = CountStart { parents: parents.into(), least_height, locked_height: 0 };
+    Ok(Fuse { armed_at: record.timestamp, is_judged: false, blocks, start })
 }
 
 fn read_terms(reader: &mut Reader<'_>) -> Result<Terms, WireError> {

@@ -5,7 +5,8 @@ use ferro_pool::Reason;
 use super::copies::rig;
 use super::*;
 use crate::PackageState::{Pooled, Waiting};
-use crate::calls::firing::Fired;
+use crate::calls::firing::{Fired, Standing};
+use crate::record::{CountStart, Fuse};
 use crate::{Arming, Query, WatchChange};
 
 fn cheat() -> Tx {
@@ -16,8 +17,9 @@ fn justice(fee_sat: u64) -> TxBuilder {
     spend(&[Utxo::of(&cheat(), 0)], fee_sat)
 }
 
-fn package(tx: &Tx, after: u64) -> Fired {
-    Fired { txs: vec![tx.clone()], children: Vec::new(), deadline: None, after }
+fn package(tx: &Tx, armed_at: u64) -> Fired {
+    let fuse = Fuse { armed_at: Timestamp(armed_at), ..Fuse::default() };
+    Fired { txs: vec![tx.clone()], fuse, ..Fired::default() }
 }
 
 impl Rig {
@@ -26,7 +28,8 @@ impl Rig {
     }
 
     fn is_settled(&mut self, fired: &Fired) -> bool {
-        self.with(|saved, cx| saved.calls.is_settled(fired, &saved.reconciler, cx))
+        self.with(|saved, cx| fired.standing(&saved.reconciler, cx))
+            .is_ok_and(|standing| matches!(standing, Standing::Settled | Standing::Ended(_)))
     }
 }
 
@@ -62,7 +65,7 @@ fn one_that_proves_invalid_says_so_and_ends_no_valid_record_even_in_a_restore() 
     for mut home in [rig(), Rig::leader()] {
         let call = home.send(&[&cheat(), &valid]);
         home.reply(call);
-        home.fire(package(&forged, home.saved.highest_index()));
+        home.fire(package(&forged, home.now.as_micros()));
         home.log.is_some().then(|| home.commit());
         let status = home.status(forged.txid()).unwrap();
         assert_eq!(status.state, Waiting);
@@ -122,8 +125,9 @@ fn a_ladder_s_deadline_follows_its_parent_through_restarts_and_reorganizations()
         (ladder.deadline_height, ladder.rung == 19)
     };
     assert!(rig.relay(&[&cheat()]));
-    let deadline = Some((vec![cheat().txid()], 4));
-    rig.fire(Fired { txs: Vec::new(), children, deadline, after: 0 });
+    let start = CountStart { parents: [cheat().txid()].into(), ..CountStart::default() };
+    let fuse = Fuse { start, blocks: 4, ..Fuse::default() };
+    rig.fire(Fired { children, fuse, ..Fired::default() });
     (0..5).for_each(|_| rig.mine(&[]));
     assert_eq!(position(&mut rig), (10, false));
     rig.mine(&[&cheat()]);

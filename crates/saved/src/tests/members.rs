@@ -82,7 +82,7 @@ impl Rig {
         rig
     }
 
-    fn join_new_group(&mut self) {
+    pub(super) fn join_new_group(&mut self) {
         (self.settings.is_member, self.log) = (true, Some(TestLog::default()));
         self.restart();
         self.lead(true);

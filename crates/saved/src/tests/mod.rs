@@ -3,6 +3,7 @@
 //! These are stories. The naive model that judges random histories is in `tests/it`.
 
 mod ancestors;
+mod arming;
 mod calls;
 mod calls_in_doubt;
 mod copies;

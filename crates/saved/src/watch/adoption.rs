@@ -2,18 +2,21 @@
 //!
 //! They are from before it joined, or from entries that a resumed group has lost. There may be millions, so they stay
 //! where they are, and the log's slots are counted from behind them. Each is watched and fires like any row, and
-//! goes once the log has the same.
+//! goes once the log has the same, or something later. The log then notes the end of the hand-over, so rows that
+//! a salvage or an old disk brings back are not handed over again.
 
 use std::time::Duration;
 
-use ferro_wire::{Moment, WireError};
+use ferro_chain::hashing::sha256;
+use ferro_wire::{Moment, Reader, WireError};
 
 use super::codec::{Codec, codec_of_fields};
 use super::request::WatchChange;
-use super::row::{Finding, Item, Key, Own, Row};
+use super::row::{Finding, Item, Key, Own, Row, Stamped};
 use super::scan::Scan;
 use super::slots::Slot;
 use super::table::{Table, read};
+use crate::StorageError;
 use crate::context::Context;
 use crate::disk::Store;
 use crate::records::Records;
@@ -28,20 +31,22 @@ pub(super) struct Adoption {
     /// The last row of the last note.
     awaited: Option<Slot>,
     retry_at: Moment,
+    /// Present until the log notes the end of the hand-over in a row with a higher serial than this.
+    unnoted: Option<u64>,
 }
 
 /// What a member asks its leader to add.
 pub(super) struct Note {
     /// No later row may get a lower serial, or this member's cursors would cover it too soon.
     last_serial: u64,
-    items: Vec<(Item, Option<Finding>)>,
+    items: Vec<(Stamped, Option<Finding>)>,
 }
 
 codec_of_fields!(Note: last_serial, items);
 
 impl Note {
     pub fn open(bytes: &[u8]) -> Result<(WatchChange, u64), WireError> {
-        Self::decode(bytes).map(|note| (WatchChange::add(note.items), note.last_serial))
+        Self::decode(bytes).map(|note| (WatchChange::copy(note.items), note.last_serial))
     }
 }
 
@@ -54,20 +59,15 @@ pub(super) fn disown(shared_index: u64, table: &mut Table, store: &mut Store) {
     store.put_later(Key::Own.number(), table.own.encode());
 }
 
-/// Drops the own row that a logged one takes the place of, if there is any.
-pub(super) fn drop_copy(logged: &Item, table: &mut Table, scan: &mut Scan, store: &mut Store) {
-    let copies = table.has_own().then(|| table.copies_of(logged, store).ok()).flatten();
-    for (slot, row) in copies.into_iter().flatten() {
-        if table.is_own(slot) {
-            drop_row((slot, &row), table, scan, store);
-        }
-    }
-}
-
 impl Adoption {
+    /// That of a member which has just started.
+    pub fn of(table: &Table) -> Self {
+        Self { unnoted: (table.own.end > Slot(0)).then_some(0), ..Self::default() }
+    }
+
     pub fn poll_timeout(&self, table: &Table) -> Moment {
         match self.awaited {
-            _ if !table.has_own() => Moment::NEVER,
+            _ if !table.has_own() && self.unnoted.is_none() => Moment::NEVER,
             Some(slot) if !table.slots.contains(slot) => Moment::START,
             _ => self.retry_at,
         }
@@ -84,41 +84,87 @@ impl Adoption {
         let Some(log) = cx.log.as_mut().filter(|_| self.poll_timeout(table) <= now) else { return };
         (self.awaited, self.retry_at) = (None, now + PATIENCE);
         let Some(leader) = log.leader().filter(|_| log.is_caught_up()) else { return };
+        let items = match table.has_own() {
+            true => self.next_rows((table, scan), records),
+            // Another member may have a copy of the same store.
+            false if log.is_complete() => Vec::from_iter(self.end_to_note(table, &records.store)),
+            false => Vec::new(),
+        };
+        if !items.is_empty() {
+            log.send(leader, Note { last_serial: table.head.last_serial, items }.encode());
+        }
+    }
+
+    fn end_to_note(&mut self, table: &Table, store: &Store) -> Option<(Stamped, Option<Finding>)> {
+        let noted = noted_end(table, store).ok()?;
+        self.unnoted.take_if(|serial| noted.is_some_and(|row| row.serial > *serial));
+        self.unnoted.map(|_| (Stamped(hand_over(store), Some(table.highest_stamp.next())), None))
+    }
+
+    /// They are all tombstones, or none is.
+    fn next_rows(
+        &mut self,
+        (table, scan): (&mut Table, &mut Scan),
+        records: &mut Records,
+    ) -> Vec<(Stamped, Option<Finding>)> {
+        if let Ok(noted) = noted_end(table, &records.store) {
+            self.unnoted = Some(noted.map_or(0, |row| row.serial));
+        }
         let own = table.slots.members_from(Slot(0)).take_while(|slot| table.is_own(*slot));
-        let (mut items, mut bytes) = (Vec::new(), 0);
+        let (mut items, mut bytes, mut are_tombstones) = (Vec::new(), 0, None);
         for slot in Vec::from_iter(own.take(ROWS_PER_NOTE)) {
             let Ok(Some(row)) = read::<Row>(Key::Row(slot), &records.store) else { continue };
-            if is_needless((slot, &row), table, records) {
-                drop_row((slot, &row), table, scan, &mut records.store);
+            let Ok(is_needless) = is_needless((slot, &row), table, records) else { continue };
+            if is_needless {
+                table.discard(slot, &row, &mut records.store);
+                scan.forget(row.serial);
                 self.awaited.get_or_insert(slot);
                 continue;
             }
+            if *are_tombstones.get_or_insert(row.item.is_tombstone()) != row.item.is_tombstone() {
+                continue;
+            }
             let finding = read::<Finding>(Key::Finding(slot), &records.store).ok().flatten();
-            let item = (row.item.clone(), finding.filter(|finding| finding.is_spend_of(&row)));
+            let finding = finding.filter(|finding| finding.is_spend_of(&row));
+            let item = (row.into_stamped(), finding);
             (bytes, self.awaited) = (bytes + item.encode().len(), Some(slot));
             items.push(item);
             if bytes >= BYTES_PER_NOTE {
                 break;
             }
         }
-        if !items.is_empty() {
-            log.send(leader, Note { last_serial: table.head.last_serial, items }.encode());
-        }
+        items
     }
 }
 
-/// Whether the log has the row, has had it, or has its abandonment.
-fn is_needless((slot, row): (Slot, &Row), table: &Table, records: &Records) -> bool {
-    let Own { logged_from, shared_index, .. } = table.own;
+/// Whether a row has been removed. An own one is also needless if the log has it, has had it, or has its abandonment.
+pub(super) fn is_needless(
+    (slot, row): (Slot, &Row),
+    table: &Table,
+    records: &Records,
+) -> Result<bool, StorageError> {
+    let (Own { logged_from, shared_index, .. }, store) = (table.own, &records.store);
+    let is_removed = table.is_removed(row, store)?;
+    if is_removed || !table.is_own(slot) {
+        return Ok(is_removed);
+    }
     let known = if slot >= logged_from { shared_index } else { 0 };
-    let copies = table.copies_of(&row.item, &records.store).unwrap_or_default();
-    row.judged_at < known
-        || copies.iter().any(|(slot, _)| !table.is_own(*slot))
-        || row.item.armed().is_some_and(|armed| records.is_abandoned_after(&armed.txids, known))
+    let is_handed_over = |end: Row| known == 0 && row.serial < end.serial && row.stamp < end.stamp;
+    let is_logged = |(slot, copy): &(Slot, Row)| !table.is_own(*slot) && copy.stamp >= row.stamp;
+    Ok(row.judged_at < known
+        || matches!(row.item, Item::HandOver(_))
+        || table.copies_of(&row.item, store)?.iter().any(is_logged)
+        || noted_end(table, store)?.is_some_and(is_handed_over)
+        || row.item.armed().is_some_and(|armed| records.is_abandoned_after(&armed.txids, known)))
 }
 
-fn drop_row((slot, row): (Slot, &Row), table: &mut Table, scan: &mut Scan, store: &mut Store) {
-    table.remove(slot, row, store);
-    scan.forget(row.serial);
-    store.delete_later(Key::Row(slot).number());
+/// The row in which the log notes the end of this store's hand-over.
+fn noted_end(table: &Table, store: &Store) -> Result<Option<Row>, StorageError> {
+    let mut rows = table.copies_of(&hand_over(store), store)?.into_iter();
+    Ok(rows.find(|(slot, _)| !table.is_own(*slot)).map(|(_, row)| row))
+}
+
+fn hand_over(store: &Store) -> Item {
+    let hash = sha256(&[&store.reader().id().0]);
+    Item::HandOver(Reader::new(&hash).txid().expect("a hash has 32 bytes"))
 }

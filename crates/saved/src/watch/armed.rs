@@ -8,9 +8,10 @@ use ferro_pool::{Pool, Refusal};
 use ferro_wire::{Reader, WireError};
 
 use super::codec::{Codec, codec_of_fields};
+use crate::calls::firing::Fired;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
-use crate::record::MAX_RUNGS;
+use crate::record::{Fuse, MAX_RUNGS, Timestamp};
 
 /// What a row takes on the disk beside its transactions and their ids.
 const OVERHEAD_BYTES: usize = 96;
@@ -39,13 +40,15 @@ pub struct Armed {
     pub awaited: Vec<Txid>,
     /// A ladder's number of children, and its blocks.
     pub ladder: Option<(u32, u32)>,
+    /// The tip when it was first armed, or 0 if an earlier release armed it.
+    pub(super) height: u32,
     /// Left encoded, so that a start need not hash them.
     txs: Box<[u8]>,
 }
 
-codec_of_fields!(Armed: funding, txids, awaited, ladder, txs);
+codec_of_fields!(Armed: funding, txids, awaited, ladder, txs, height);
 
-/// What keeps an armed record from firing, once no awaited parent is missing.
+/// What keeps an armed record from firing, once no parent is missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lock {
     Height(u32),
@@ -77,12 +80,9 @@ impl Arming {
         Ok(Ok(Armed {
             funding: self.funding,
             txids: all().map(Tx::txid).collect(),
-            awaited: self
-                .parents()
-                .into_iter()
-                .filter(|txid| is_missing(txid, pool, chain))
-                .collect(),
+            awaited: self.missing_parents(pool, chain),
             ladder: self.ladder.as_ref().map(|(children, blocks)| (children.len() as u32, *blocks)),
+            height: chain.tip().height,
             txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
         }))
     }
@@ -96,15 +96,27 @@ impl Arming {
             .collect()
     }
 
-    /// When to look at it again, unless its time has come.
-    pub(super) fn lock(&self, pool: &Pool, chain: &dyn ChainView) -> Option<Lock> {
+    /// Those of them that are neither pooled nor confirmed.
+    pub(super) fn missing_parents(&self, pool: &Pool, chain: &dyn ChainView) -> Vec<Txid> {
+        self.parents().into_iter().filter(|txid| is_missing(txid, pool, chain)).collect()
+    }
+
+    /// What any of its transactions spends.
+    pub(crate) fn coins(&self) -> impl Iterator<Item = OutPoint> {
+        let children = self.ladder.iter().flat_map(|(children, _)| children);
+        self.txs.iter().chain(children).flat_map(Tx::outpoints)
+    }
+
+    /// Tells whether its locks would have ended at a tip of some height and median time, if its unconfirmed
+    /// parents had `unconfirmed_height`.
+    pub(super) fn lock_test(
+        &self,
+        unconfirmed_height: u32,
+        chain: &dyn ChainView,
+    ) -> impl Fn(u32, u32) -> bool {
         let tip = chain.tip();
-        // One that was there when it was armed has gone, and the index does not know it.
-        if self.parents().iter().any(|txid| is_missing(txid, pool, chain)) {
-            return Some(Lock::Height(tip.height + 1));
-        }
         let coin = |outpoint: OutPoint| {
-            let height = || chain.confirmed_height(&outpoint.txid).unwrap_or(tip.height + 1);
+            let height = || chain.confirmed_height(&outpoint.txid).unwrap_or(unconfirmed_height);
             chain.coin(&outpoint).unwrap_or_else(|| Coin { height: height(), ..Coin::genesis() })
         };
         let package = self.package(0);
@@ -115,13 +127,19 @@ impl Arming {
                 tx.outpoints().map(|at| if is_member(&at) { Coin::genesis() } else { coin(at) }),
             )
         };
-        let spends = Vec::from_iter(package.iter().map(|tx| (tx, coins(tx))));
-        let is_open = |height, median_time| {
+        let spends = Vec::from_iter(package.iter().map(|tx| (tx.clone(), coins(tx))));
+        move |height, median_time| {
             let (later, time_at) = (Tip { height, median_time, ..tip }, |at: u32| {
                 chain.median_time_at(at.min(tip.height))
             });
             spends.iter().all(|(tx, coins)| rules::check_locks(tx, coins, &later, time_at).is_ok())
-        };
+        }
+    }
+
+    /// When to look at it again, unless its time has come. It must have all its parents.
+    pub(super) fn lock(&self, chain: &dyn ChainView) -> Option<Lock> {
+        let tip = chain.tip();
+        let is_open = self.lock_test(tip.height + 1, chain);
         if is_open(tip.height, tip.median_time) {
             None
         } else if is_open(tip.height, u32::MAX) {
@@ -153,7 +171,7 @@ impl Armed {
     }
 
     /// Fails unless it is what [`Arming::vet`] could have made.
-    pub(super) fn open(&self) -> Result<Arming, WireError> {
+    pub(crate) fn open(&self) -> Result<Arming, WireError> {
         let mut reader = Reader::new(&self.txs);
         let next = |txid: &Txid| reader.tx().ok().filter(|tx| tx.txid() == *txid);
         let txs: Option<Vec<Tx>> = self.txids.iter().map(next).collect();
@@ -167,6 +185,13 @@ impl Armed {
         reader.finish().map(|()| Arming { txs, ladder, funding: self.funding })
     }
 
+    /// What it [opens](Self::open) to, with the stamp and the index of its row.
+    pub(super) fn fired(&self, arming: Arming, armed_at: Timestamp, index: u64) -> Fired {
+        let (children, blocks) = arming.ladder.unwrap_or_default();
+        let fuse = Fuse { armed_at, blocks, ..Fuse::default() };
+        Fired { txs: arming.txs, children, fuse, awaited: self.awaited.clone(), index }
+    }
+
     /// The same for the same transactions, in any order.
     pub fn id(&self) -> Txid {
         let txids = Vec::from_iter(BTreeSet::from_iter(&self.txids).into_iter().map(AsRef::as_ref));
@@ -178,7 +203,18 @@ impl Armed {
         (self.funding, self.ladder, &self.txs) == (earlier.funding, earlier.ladder, &earlier.txs)
     }
 
-    pub(super) fn lacks_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {
+    /// A repeat waits for the same parents as the arming before it, and counts from the same block.
+    pub(super) fn follow(&mut self, earlier: &Self) {
+        let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
+        (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
+    }
+
+    pub(super) fn read_without_height(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let ((funding, txids), (awaited, (ladder, txs))) = Codec::read(reader)?;
+        Ok(Self { funding, txids, awaited, ladder, txs, height: 0 })
+    }
+
+    pub(super) fn lacks_awaited_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {
         self.awaited.iter().any(|txid| is_missing(txid, pool, chain))
     }
 
@@ -193,7 +229,7 @@ fn is_missing(txid: &Txid, pool: &Pool, chain: &dyn ChainView) -> bool {
 }
 
 /// The least number above `now` at which a lock is open, or else the last within `span`.
-fn first_open(now: u32, span: u32, is_open: impl Fn(u32) -> bool) -> u32 {
+pub(super) fn first_open(now: u32, span: u32, is_open: impl Fn(u32) -> bool) -> u32 {
     let (mut shut, mut open) = (now, now.saturating_add(span));
     while open - shut > 1 {
         let middle = shut.midpoint(open);

@@ -4,7 +4,6 @@ use ferro_chain::{OutPoint, Txid};
 use ferro_pool::blockers::Subject;
 
 use super::armed::Armed;
-use super::draft::timestamp_of;
 use super::row::{Key, Row};
 use super::slots::Slot;
 use super::table::{Table, read};
@@ -71,7 +70,7 @@ impl ArmedPage {
                 page.total = page.total.saturating_sub(1);
                 continue;
             };
-            page.records.push((armed.clone(), timestamp_of(row.serial)));
+            page.records.push((armed.clone(), row.stamp));
             bytes += armed.disk_bytes();
             if bytes > MAX_BYTES {
                 break;

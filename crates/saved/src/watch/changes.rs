@@ -11,15 +11,15 @@ use ferro_wire::Moment;
 
 use super::codec::Codec;
 use super::draft::{PendingEntry, Quota};
-use super::entry::{Entry, Removals};
-use super::request::WatchChange;
-use super::row::Row;
-use super::slots::Slot;
+use super::entry::{Entry, Removals, Replaced};
+use super::request::{Source, WatchChange};
 use super::table::Table;
+use crate::calls::Calls;
 use crate::context::Context;
-use crate::disk::Store;
 use crate::records::Records;
-use crate::{AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, WriteId};
+use crate::{
+    AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId,
+};
 
 /// How long a call waits for a majority.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -60,7 +60,7 @@ enum Way {
 }
 
 /// An entry, and the rows that it [replaces](Entry::replaced).
-pub(super) struct Judged(pub Entry, pub BTreeMap<Slot, Row>);
+pub(super) struct Judged(pub Entry, pub Replaced);
 
 impl Changes {
     pub fn new(settings: &SavedSettings, seed: u64) -> Self {
@@ -109,7 +109,7 @@ impl Changes {
         &mut self,
         table: &Table,
         removals: &Removals,
-        records: &mut Records,
+        (calls, records): (&mut Calls, &mut Records),
         cx: &mut Context<'_>,
     ) {
         let mut may_judge = cx.log.as_ref().is_none_or(|log| log.may_judge());
@@ -125,17 +125,18 @@ impl Changes {
         }
         // A member may yet bring the row that such a call means.
         if cx.log.as_ref().is_some_and(|log| !log.is_complete()) {
-            let is_unsure = |call: &Waiting| call.id.is_some() && call.change.is_removal();
+            let is_unsure =
+                |call: &Waiting| call.change.source == Source::Call && call.change.is_removal();
             let (unsure, others) = self.waiting.drain(..).partition::<VecDeque<_>, _>(is_unsure);
             self.replies.extend(unsure.into_iter().filter_map(|call| call.fail(Reply::NotLeader)));
             self.waiting = others;
         }
-        if self.under_way.is_some() || self.waiting.is_empty() {
+        // An abandonment that has just removed its rows must get its stamp before the next arming does.
+        if self.under_way.is_some() || self.waiting.is_empty() || !self.replies.is_empty() {
             return;
         }
         self.quota.fired_bytes = records.stats().fired_bytes;
-        let judged_at = records.highest_index();
-        let (entry, calls) = self.draft((table, removals, &records.store), judged_at, cx);
+        let (entry, calls) = self.draft((table, removals, records), calls.timestamp(cx.clock), cx);
         if calls.is_empty() {
             return;
         }
@@ -215,11 +216,11 @@ impl Changes {
 
     fn draft(
         &mut self,
-        (table, removals, store): (&Table, &Removals, &Store),
-        judged_at: u64,
+        state: (&Table, &Removals, &Records),
+        now: Timestamp,
         cx: &Context<'_>,
     ) -> (Entry, Vec<Waiting>) {
-        let mut draft = PendingEntry::new((table, removals, store), (judged_at, self.fresh_id), cx);
+        let mut draft = PendingEntry::new(state, (now, self.fresh_id), cx);
         let mut calls = Vec::<Waiting>::new();
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
@@ -238,6 +239,10 @@ impl Changes {
             self.waiting.push_front(Waiting { is_begun: true, ..long });
         }
         for (id, change) in calls.into_iter().filter_map(|call| Some((call.id?, call.change))) {
+            if change.source == Source::Copy {
+                self.replies.push((id, Reply::Imported(change.outcome)));
+                continue;
+            }
             self.disarmed.extend((!change.disarmed.is_empty()).then_some((id, change.disarmed)));
             self.replies.push((id, Reply::Watching(Ok(table.watched_count()))));
         }

@@ -4,6 +4,7 @@ use ferro_chain::{BlockHash, OutPoint, Txid};
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::slots::Slot;
+use crate::Ending;
 
 /// The first byte of each value, entry of the log and piece of a refill. No package's has it.
 pub(super) const VERSION: u8 = 0x80;
@@ -75,6 +76,15 @@ codec_of_wire!(Txid, |bytes, txid| bytes.txid(txid), |reader| reader.txid());
 codec_of_wire!(BlockHash, |bytes, hash| bytes.bytes(hash.as_ref()), |reader| {
     reader.txid().map(|hash| BlockHash::from_raw_hash(hash.to_raw_hash()))
 });
+
+/// Each one's code is its place here. Append only.
+const ENDINGS: [Ending; 3] = [Ending::Abandoned, Ending::Buried, Ending::Superseded];
+
+codec_of_wire!(
+    Ending,
+    |bytes, own| bytes.u8(ENDINGS.iter().take_while(|ending| *ending != own).count() as u8),
+    |reader| ENDINGS.get(usize::from(reader.u8()?)).copied().ok_or(WireError::Invalid("ending"))
+);
 
 impl<T: Codec> Codec for Option<T> {
     fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {

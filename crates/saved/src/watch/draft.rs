@@ -2,24 +2,24 @@
 
 use std::collections::BTreeSet;
 
-use ferro_chain::{ChainView, DiskAllowance, OutPoint};
+use ferro_chain::{ChainView, DiskAllowance};
 use ferro_pool::blockers::Subject;
 
 use super::armed::Armed;
 use super::entry::{Entry, Removals};
-use super::request::{MAX_ARMED_PER_TXID, Name, Step, WatchChange, WatchLimit};
-use super::row::{Finding, Head, Item, Key, Row};
-use super::slots::Slot;
+use super::request::{MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
+use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Stamped};
+use super::slots::{Slot, SlotSet};
 use super::table::{Table, read};
+use crate::catalog::Catalog;
 use crate::context::Context;
 use crate::disk::Store;
-use crate::{Reply, SavedSettings, StorageError, Timestamp};
+use crate::records::Records;
+use crate::{Ending, ImportOutcome, Reply, SavedSettings, StorageError, Timestamp};
 
 /// About 2 ms of the main loop at each member. An armed record counts as its size in such rows.
 const ROWS_PER_ENTRY: u64 = 2_048;
 const ROW_BYTES: u64 = 128;
-/// Serials keep up with the clock, so that a disk which is rolled back does not use one twice.
-const SERIALS_PER_MS: u64 = 1 << 12;
 
 #[derive(Clone, Copy)]
 pub(super) struct Quota {
@@ -35,11 +35,15 @@ pub(super) struct PendingEntry<'a> {
     table: &'a Table,
     removals: &'a Removals,
     store: &'a Store,
+    catalog: &'a Catalog,
     chain: &'a dyn ChainView,
+    /// The least stamp of its calls.
+    now: Timestamp,
     allowance: DiskAllowance,
     gaps: Box<dyn Iterator<Item = Slot> + 'a>,
-    is_removal: Option<bool>,
-    added: BTreeSet<OutPoint>,
+    /// Where its calls come from, and whether they remove.
+    class: Option<(Source, bool)>,
+    added: BTreeSet<RowId>,
     watched: usize,
     armed_bytes: u64,
     room: u64,
@@ -58,21 +62,24 @@ impl Quota {
 impl<'a> PendingEntry<'a> {
     /// The table gets `fresh_id` if it has none yet.
     pub fn new(
-        (table, removals, store): (&'a Table, &'a Removals, &'a Store),
-        (judged_at, fresh_id): (u64, u64),
+        (table, removals, records): (&'a Table, &'a Removals, &'a Records),
+        (now, fresh_id): (Timestamp, u64),
         cx: &'a Context<'_>,
     ) -> Self {
         let id = if table.head.id == 0 { fresh_id } else { table.head.id };
         let last_serial = table.head.last_serial.max(cx.clock.unix_ms * SERIALS_PER_MS);
+        let judged_at = records.highest_index();
         Self {
             entry: Entry { head: Head { id, last_serial }, judged_at, ..Entry::default() },
             table,
             removals,
-            store,
+            store: &records.store,
+            catalog: &records.catalog,
+            now,
             chain: cx.chain,
             allowance: DiskAllowance::new(cx.chain),
-            gaps: Box::new(table.slots.gaps(table.own.end)),
-            is_removal: None,
+            gaps: Box::new(table.slots.gaps(table.own.end.max(table.floor))),
+            class: None,
             added: BTreeSet::new(),
             watched: table.watched_count(),
             armed_bytes: table.armed_bytes,
@@ -82,8 +89,9 @@ impl<'a> PendingEntry<'a> {
 
     pub fn has_room_for(&self, change: &WatchChange) -> bool {
         // It may arm the same transactions on other terms.
-        let is_repeat = matches!(change.steps.front(), Some(Step::Add(item, _)) if self.added.contains(&item.id()));
-        self.room > 0 && !is_repeat && self.is_removal.is_none_or(|own| own == change.is_removal())
+        let is_repeat = change.next_item().is_some_and(|item| self.added.contains(&item.id()));
+        let class = (change.source, change.is_removal());
+        self.room > 0 && !is_repeat && self.class.is_none_or(|own| own == class)
     }
 
     /// Takes as many of a call's steps as fit. If it fails, it has taken none, and has no more room.
@@ -96,36 +104,22 @@ impl<'a> PendingEntry<'a> {
         if let Some(limit) = quota.and_then(|quota| self.exceeded_by(change, quota)) {
             return Err(Reply::Watching(Err(limit)).into());
         }
-        self.is_removal = Some(change.is_removal());
+        self.class = Some((change.source, change.is_removal()));
         // A call that has seen the whole log is never late.
         let after = after.filter(|after| *after < self.entry.judged_at);
         let before = (self.entry.rows.len(), self.entry.findings.len());
         while let Some(step) = change.steps.pop_front_if(|_| self.room > 0) {
             self.room = if self.allowance.is_left(self.chain) { self.room - 1 } else { 0 };
             let is_timely = match step {
-                Step::Add(item, finding) => self.put(item, finding, after),
-                Step::Remove(name) => self.named(name, change).map(|mut rows| {
-                    rows.retain(|(slot, _)| !self.table.is_own(*slot));
-                    self.entry.rows.extend(rows.iter().map(|(slot, _)| (*slot, None)));
-                    let is_timely =
-                        rows.iter().all(|(_, row)| after.is_none_or(|after| after > row.judged_at));
-                    if matches!(name, Name::Channel(..)) {
-                        // What has fired goes on.
-                        rows.retain(|(slot, _)| !self.table.fired.contains(*slot));
-                        let txids = rows
-                            .iter()
-                            .filter_map(|(_, row)| row.item.armed()?.shown_txids().last());
-                        change.disarmed.extend(txids);
+                Step::Add(Stamped(Item::Tombstone(removal), stamp), _) => {
+                    self.remove((removal, stamp), after, change)
+                }
+                Step::Add(stamped, finding) => self.put((stamped, finding), after, change),
+                Step::End { slot, serial, ending } => self.row_in(slot).map(|row| {
+                    if row.is_some_and(|row| row.serial == serial) {
+                        self.end(slot, serial, ending);
                     }
-                    let is_buried = match name {
-                        Name::Watch(_) | Name::Row { is_buried: false, .. } => None,
-                        Name::Row { .. } => Some(true),
-                        Name::Armed(_) | Name::Channel(..) => Some(false),
-                    };
-                    self.entry
-                        .endings
-                        .extend(rows.iter().filter_map(|(_, row)| Some((row.serial, is_buried?))));
-                    is_timely
+                    true
                 }),
             };
             if is_timely != Ok(true) {
@@ -141,21 +135,15 @@ impl<'a> PendingEntry<'a> {
 
     /// It goes by the index alone, so about one new row in a thousand passes for a repeat.
     fn exceeded_by(&self, change: &WatchChange, quota: Quota) -> Option<WatchLimit> {
-        let sharing = |subject| {
-            self.table
-                .index
-                .find(subject)
-                .filter(|slot| self.table.slots.contains(Slot(*slot)))
-                .count()
+        let sharing = |subject, among: &SlotSet| {
+            self.table.index.find(subject).filter(|slot| among.contains(Slot(*slot))).count()
         };
-        let mut items = change
-            .steps
-            .iter()
-            .map_while(|step| if let Step::Add(item, _) = step { Some(item) } else { None });
-        if let item @ Item::Armed(armed) = items.clone().next()? {
+        if let item @ Item::Armed(armed) = change.next_item()? {
             let is_over =
                 self.armed_bytes + quota.fired_bytes + armed.disk_bytes() > quota.armed_bytes;
-            let is_crowded = item.subjects().any(|subject| sharing(subject) >= MAX_ARMED_PER_TXID);
+            let is_crowded = item
+                .subjects()
+                .any(|subject| sharing(subject, &self.table.armed) >= MAX_ARMED_PER_TXID);
             let limit = is_over
                 .then_some(WatchLimit::Armed(quota.armed_bytes))
                 .or(is_crowded.then_some(WatchLimit::Crowded));
@@ -164,92 +152,150 @@ impl<'a> PendingEntry<'a> {
         let (room, mut new) =
             ((quota.watched as usize).saturating_sub(self.watched), BTreeSet::new());
         let mut is_new = |coin| {
-            !self.added.contains(&coin) && sharing(Subject::Coin(coin)) == 0 && new.insert(coin)
+            !self.added.contains(&RowId::Watch(coin))
+                && sharing(Subject::Coin(coin), &self.table.watches) == 0
+                && new.insert(coin)
         };
-        let is_over = change.steps.len() > room
-            && items.by_ref().filter(|item| is_new(item.id())).nth(room).is_some();
+        let coins = change.steps.iter().map_while(|step| step.item()?.watched());
+        let is_over =
+            change.steps.len() > room && coins.filter(|coin| is_new(*coin)).nth(room).is_some();
         is_over.then_some(WatchLimit::Watched(quota.watched))
     }
 
-    /// Returns false if the call is late.
+    /// Adds a row, or raises the stamp of the one that it repeats. Returns false if the call is late.
     fn put(
         &mut self,
-        item: Item,
-        finding: Option<Box<Finding>>,
+        (Stamped(mut item, stamp), finding): (Stamped, Option<Box<Finding>>),
         after: Option<u64>,
+        change: &mut WatchChange,
     ) -> Result<bool, StorageError> {
         let id = item.id();
-        if !self.added.insert(id) {
+        if self.added.contains(&id) {
             return Ok(true);
         }
-        let (slot, serial) = match self.copy_of(&item)? {
-            Some((slot, old))
-                if item.armed().zip(old.item.armed()).is_none_or(|(new, old)| new.repeats(old)) =>
-            {
-                (slot, old.serial)
+        let (copy, mut tombstones) =
+            (self.copy_of(&item)?, self.table.tombstones_of(&item, self.store)?);
+        tombstones.retain(|(slot, _)| !self.table.is_own(*slot));
+        // A copy without a stamp is from a release before the one that has written these rows.
+        let is_copy = change.source == Source::Copy;
+        let is_later = |(_, row): &(Slot, Row)| is_copy && Some(row.stamp) >= stamp;
+        if tombstones.iter().any(is_later) {
+            if change.outcome == ImportOutcome::Known {
+                change.outcome = ImportOutcome::Superseded;
             }
-            _ if after.is_some_and(|after| self.removals.may_be_later(&id, after)) => {
-                return Ok(false);
-            }
-            copy => {
-                let slot = copy
-                    .map(|(slot, _)| slot)
-                    .or_else(|| self.gaps.next())
-                    .expect("the gaps have no end");
-                let bytes = item.armed().map_or(0, Armed::disk_bytes);
-                self.watched += usize::from(bytes == 0);
-                (self.armed_bytes, self.room) =
-                    (self.armed_bytes + bytes, self.room.saturating_sub(bytes / ROW_BYTES));
-                let Entry { head, judged_at, rows, .. } = &mut self.entry;
-                head.last_serial += 1;
-                rows.push((
-                    slot,
-                    Some(Row { serial: head.last_serial, judged_at: *judged_at, item }),
-                ));
-                (slot, head.last_serial)
+            return Ok(true);
+        }
+        let earlier = copy.as_ref().and_then(|(_, old)| old.item.armed());
+        let is_repeat =
+            copy.is_some() && item.armed().zip(earlier).is_none_or(|(new, old)| new.repeats(old));
+        let is_late = |after| {
+            self.removals.may_be_later(&id, after)
+                || copy.iter().chain(&tombstones).any(|(_, row)| after <= row.judged_at)
+        };
+        // A router that has lost a reply sends the call again, and so meets its own row.
+        if !is_repeat && after.is_some_and(is_late) {
+            return Ok(false);
+        }
+        if let (Item::Armed(new), Some(old)) = (&mut item, earlier) {
+            new.follow(old);
+        }
+        let (slot, serial) = match &copy {
+            Some(later) if is_later(later) => (later.0, later.1.serial),
+            _ => {
+                let kin = copy.iter().chain(&tombstones).map(|(_, row)| row.stamp);
+                let least = kin.fold(change.progress.1, Timestamp::max).next();
+                let stamp = stamp.unwrap_or_else(|| self.stamp_of_call(&item).max(least));
+                change.outcome = ImportOutcome::Saved;
+                self.added.insert(id);
+                self.write(item, stamp, copy)
             }
         };
         self.entry.findings.extend(finding.map(|finding| (slot, Finding { serial, ..*finding })));
         Ok(true)
     }
 
+    /// An arming comes after every record that shares a txid or a coin with it.
+    fn stamp_of_call(&self, item: &Item) -> Timestamp {
+        let armed = item.armed().filter(|_| self.catalog.highest_timestamp() >= self.now);
+        let fired = armed.and_then(|armed| Some(armed.fired(armed.open().ok()?, self.now, 0)));
+        fired.map_or(self.now, |fired| fired.stamp_above_kin(self.catalog))
+    }
+
+    /// Returns the row's slot and serial. A watch keeps its serial, by which cursors and findings know it.
+    fn write(&mut self, item: Item, stamp: Timestamp, copy: Option<(Slot, Row)>) -> (Slot, u64) {
+        let (slot, old) = copy.unzip();
+        let slot = slot.or_else(|| self.gaps.next()).expect("the gaps have no end");
+        let bytes = item.armed().map_or(0, Armed::disk_bytes);
+        self.room = self.room.saturating_sub(bytes / ROW_BYTES);
+        if old.is_none() {
+            self.watched += usize::from(item.watched().is_some());
+            self.armed_bytes += bytes;
+        }
+        let Entry { head, judged_at, rows, .. } = &mut self.entry;
+        head.last_serial += 1;
+        let kept = old.filter(|old| old.item.watched().is_some());
+        let serial = kept.map_or(head.last_serial, |old| old.serial);
+        rows.push((slot, Some(Row { serial, judged_at: *judged_at, stamp, item })));
+        (slot, serial)
+    }
+
+    /// Removes the rows that a tombstone ends, and then adds that, even if there are none: a failed write, a lost
+    /// file or a backup may have some. Returns false if the call is late.
+    ///
+    /// A channel's rows go one at a time, and the rest go back to `change`.
+    fn remove(
+        &mut self,
+        (removal, stamp): (Removal, Option<Timestamp>),
+        after: Option<u64>,
+        change: &mut WatchChange,
+    ) -> Result<bool, StorageError> {
+        let tombstone = Stamped(Item::Tombstone(removal), stamp);
+        let (mut rows, next) = match removal {
+            Removal::Channel(funding) => {
+                let slot = self.table.channel(funding, change.progress.0).next();
+                let row = slot.map(|slot| self.row_in(slot)).transpose()?.flatten();
+                (Vec::from_iter(slot.zip(row)), slot.map(|slot| Slot(slot.0 + 1)))
+            }
+            _ => (self.table.find(removal.subject(), |_| true, self.store)?, None),
+        };
+        rows.retain(|(slot, row)| {
+            let is_earlier = stamp.is_none_or(|stamp| row.stamp <= stamp);
+            is_earlier && removal.covers(&row.item) && !self.table.is_own(*slot)
+        });
+        for (slot, row) in rows {
+            if after.is_some_and(|after| after <= row.judged_at) {
+                return Ok(false);
+            }
+            change.progress.1 = change.progress.1.max(row.stamp);
+            let armed = row.item.armed();
+            self.end(slot, row.serial, armed.map(|_| Ending::Abandoned));
+            // What has fired goes on.
+            let unfired = armed.filter(|_| next.is_some() && !self.table.fired.contains(slot));
+            change.disarmed.extend(unfired.and_then(|armed| armed.shown_txids().last()));
+        }
+        if let Some(next) = next {
+            change.progress.0 = next;
+            change.steps.push_front(Step::Add(tombstone, None));
+            return Ok(true);
+        }
+        self.put((tombstone, None), None, change)?;
+        change.progress = Default::default();
+        Ok(true)
+    }
+
+    fn end(&mut self, slot: Slot, serial: u64, ending: Option<Ending>) {
+        self.entry.rows.push((slot, None));
+        self.entry.endings.extend(ending.map(|ending| (serial, ending)));
+    }
+
+    /// A member's own rows are not the log's to change.
+    fn row_in(&self, slot: Slot) -> Result<Option<Row>, StorageError> {
+        let is_logged = self.table.slots.contains(slot) && !self.table.is_own(slot);
+        if is_logged { read(Key::Row(slot), self.store) } else { Ok(None) }
+    }
+
     fn copy_of(&self, item: &Item) -> Result<Option<(Slot, Row)>, StorageError> {
         let mut copies = self.table.copies_of(item, self.store)?.into_iter();
         Ok(copies.find(|(slot, _)| !self.table.is_own(*slot)))
     }
-
-    /// A channel's rows come one at a time, and the rest go back to `change`.
-    fn named(
-        &self,
-        name: Name,
-        change: &mut WatchChange,
-    ) -> Result<Vec<(Slot, Row)>, StorageError> {
-        let row_if = |slot, is_named: &dyn Fn(&Row) -> bool| {
-            let row = read::<Row>(Key::Row(slot), self.store)?.filter(is_named);
-            Ok(Vec::from_iter(row.map(|row| (slot, row))))
-        };
-        match name {
-            Name::Watch(coin) => self.table.find(
-                Subject::Coin(coin),
-                |item| item.watched() == Some(coin),
-                self.store,
-            ),
-            Name::Armed(txid) => self.table.holding(txid, self.store),
-            Name::Row { slot, serial, .. } => row_if(slot, &|row| row.serial == serial),
-            Name::Channel(funding, start) => {
-                let Some(slot) = self.table.channel(funding, start).next() else {
-                    return Ok(Vec::new());
-                };
-                change.steps.push_front(Step::Remove(Name::Channel(funding, Slot(slot.0 + 1))));
-                row_if(slot, &|row| {
-                    row.item.armed().is_some_and(|armed| armed.funding == Some(funding))
-                })
-            }
-        }
-    }
-}
-
-/// About when a row was added.
-pub(super) fn timestamp_of(serial: u64) -> Timestamp {
-    Timestamp(serial / SERIALS_PER_MS * 1_000)
 }

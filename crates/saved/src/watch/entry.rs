@@ -2,15 +2,14 @@
 //!
 //! It says what some slots now hold, so applying entries again, over any later state, ends in the same table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ferro_chain::{ChainView, OutPoint, Txid};
+use ferro_chain::{ChainView, Txid};
 
-use super::adoption;
 use super::armed::Armed;
 use super::codec::{Codec, codec_of_fields};
-use super::row::{Finding, Head, Key, Row};
+use super::row::{Finding, Head, Key, Row, RowId};
 use super::scan::Scan;
 use super::slots::Slot;
 use super::table::{Table, missing, read};
@@ -28,18 +27,27 @@ pub(super) struct Entry {
     pub judged_at: u64,
     pub rows: Vec<(Slot, Option<Row>)>,
     pub findings: Vec<(Slot, Finding)>,
-    /// The serials of the armed rows that end without having fired, and whether blocks have buried each.
-    pub endings: Vec<(u64, bool)>,
+    /// The serials of the armed rows that end with no successor, and how.
+    pub endings: Vec<(u64, Ending)>,
     /// A piece empties the slots from the first of these up to the second, unless it has rows for them.
     pub span: (Slot, Slot),
 }
 
 codec_of_fields!(Entry: head, judged_at, rows, findings, endings, span);
 
+/// All that must be read to apply an entry. That comes first, so a failed read changes nothing.
+pub(super) struct Replaced {
+    rows: BTreeMap<Slot, Row>,
+    /// A member's own rows, of which the entry has the same or later copies.
+    own_rows: BTreeMap<Slot, Row>,
+    /// The serials that the slots of its findings will have.
+    serials: BTreeMap<Slot, u64>,
+}
+
 /// The ids of the rows that were lately removed, so that a late copy of the call which added one does nothing.
 #[derive(Default)]
 pub(super) struct Removals {
-    judged_at: BTreeMap<OutPoint, u64>,
+    judged_at: BTreeMap<RowId, u64>,
     /// It knows nothing of the entries up to this index.
     pub horizon: u64,
     /// The last transaction of each armed row that the latest entry has abandoned.
@@ -71,7 +79,7 @@ impl Entry {
         Ok(piece)
     }
 
-    /// Moves its slots, between those of the log and those of a member that has had [own rows](adoption).
+    /// Moves its slots, between those of the log and those of a member that has had [own rows](super::adoption).
     pub fn shifted(mut self, by: i64) -> Self {
         let Self { rows, findings, span: (start, end), .. } = &mut self;
         let named =
@@ -83,11 +91,7 @@ impl Entry {
     }
 
     /// The rows that it takes the place of. A lone node must read them before it writes.
-    pub fn replaced(
-        &self,
-        table: &Table,
-        store: &Store,
-    ) -> Result<BTreeMap<Slot, Row>, StorageError> {
+    pub fn replaced(&self, table: &Table, store: &Store) -> Result<Replaced, StorageError> {
         let span: Range<Slot> = self.span.0..self.span.1;
         let spanned = table.slots.members_from(span.start).take_while(|slot| span.contains(slot));
         let named = self.rows.iter().map(|(slot, _)| *slot);
@@ -97,56 +101,81 @@ impl Entry {
         {
             rows.extend(read(Key::Row(slot), store)?.map(|row| (slot, row)));
         }
-        Ok(rows)
+        let (mut own_rows, mut serials) = (BTreeMap::new(), BTreeMap::new());
+        for (slot, new) in self.rows.iter().filter_map(|(slot, row)| Some((*slot, row.as_ref()?))) {
+            serials.extend((!self.findings.is_empty()).then_some((slot, new.serial)));
+            if table.has_own() {
+                let mut copies = table.copies_of(&new.item, store)?;
+                copies.retain(|(slot, own)| table.is_own(*slot) && own.stamp <= new.stamp);
+                own_rows.extend(copies);
+            }
+        }
+        for (slot, _) in &self.findings {
+            if !serials.contains_key(slot) && table.slots.contains(*slot) {
+                serials.extend(read::<Row>(Key::Row(*slot), store)?.map(|row| (*slot, row.serial)));
+            }
+        }
+        Ok(Replaced { rows, own_rows, serials })
     }
 
-    /// What it makes of the store's keys.
-    pub fn changes(&self, replaced: &BTreeMap<Slot, Row>) -> Vec<(u64, Option<Vec<u8>>)> {
+    /// What it makes of the store's keys. A row that has no successor is deleted twice, which tells a salvage
+    /// that no later copy can have been lost.
+    pub fn changes(
+        &self,
+        Replaced { rows: replaced, .. }: &Replaced,
+    ) -> Vec<(u64, Option<Vec<u8>>)> {
         let mut rows = BTreeMap::from_iter(replaced.keys().map(|slot| (*slot, None)));
         rows.extend(self.rows.iter().map(|(slot, row)| (*slot, row.as_ref())));
         rows.retain(|slot, row| replaced.get(slot) != *row);
-        let rows =
-            rows.into_iter().map(|(slot, row)| (Key::Row(slot).number(), row.map(Row::encode)));
+        let ended = BTreeSet::from_iter(self.endings.iter().map(|(serial, _)| serial));
+        let is_final = |old: &Row| old.item.armed().is_none() || ended.contains(&old.serial);
+        let rows = rows.into_iter().flat_map(|(slot, row)| {
+            let times = 1 + usize::from(row.is_none() && replaced.get(&slot).is_some_and(is_final));
+            std::iter::repeat_n((Key::Row(slot).number(), row.map(Row::encode)), times)
+        });
         rows.chain([(Key::Head.number(), Some(self.head.encode()))]).collect()
     }
 
     /// Brings memory into step with those changes.
     pub fn apply(
         mut self,
-        mut replaced: BTreeMap<Slot, Row>,
+        Replaced { rows: mut replaced, own_rows, serials }: Replaced,
         (table, scan, removals): (&mut Table, &mut Scan, &mut Removals),
         store: &mut Store,
         chain: &dyn ChainView,
     ) {
+        // Memory has nothing of a row that a watch's new stamp would change.
         self.rows.retain(|(slot, row)| {
-            replaced.get(slot) != row.as_ref() || replaced.remove(slot).is_none()
+            let both = replaced.get(slot).zip(row.as_ref());
+            !both.is_some_and(|(old, new)| (old.serial, &old.item) == (new.serial, &new.item))
+                || replaced.remove(slot).is_none()
         });
         let endings = BTreeMap::from_iter(self.endings);
         removals.abandoned.clear();
         for (slot, row) in replaced {
-            if let Some((armed, is_buried)) = row.item.armed().zip(endings.get(&row.serial))
+            if let Some((armed, ending)) = row.item.armed().zip(endings.get(&row.serial))
                 && !table.fired.contains(slot)
             {
-                scan.events.push(ended(
-                    armed,
-                    if *is_buried { Ending::Buried } else { Ending::Abandoned },
-                ));
+                scan.events.push(ended(armed, *ending));
             }
-            let abandoned = row.item.armed().filter(|_| endings.get(&row.serial) == Some(&false));
+            let abandoned =
+                row.item.armed().filter(|_| endings.get(&row.serial) == Some(&Ending::Abandoned));
             removals.abandoned.extend(abandoned.and_then(|armed| armed.shown_txids().last()));
             table.remove(slot, &row, store);
             scan.forget(row.serial);
             removals.insert(row.item.id(), self.judged_at);
         }
+        for (slot, row) in own_rows {
+            table.discard(slot, &row, store);
+            scan.forget(row.serial);
+        }
         for (slot, row) in &self.rows {
             let Some(row) = row else { continue };
-            adoption::drop_copy(&row.item, table, scan, store);
             table.insert(*slot, row, store);
         }
         for (slot, finding) in &self.findings {
             // After a refill, the slot may already hold a later row.
-            let row = read::<Row>(Key::Row(*slot), store).ok().flatten();
-            if row.is_some_and(|row| row.serial == finding.serial)
+            if serials.get(slot) == Some(&finding.serial)
                 && table.record((*slot, finding), store, chain)
             {
                 scan.forget(finding.serial);
@@ -159,11 +188,11 @@ impl Entry {
 
 impl Removals {
     /// Whether a call that has seen the log up to `after` may have missed a removal of this id.
-    pub fn may_be_later(&self, id: &OutPoint, after: u64) -> bool {
+    pub fn may_be_later(&self, id: &RowId, after: u64) -> bool {
         after < self.horizon || self.judged_at.get(id).is_some_and(|judged_at| after <= *judged_at)
     }
 
-    fn insert(&mut self, id: OutPoint, judged_at: u64) {
+    fn insert(&mut self, id: RowId, judged_at: u64) {
         if self.judged_at.len() == MAX_REMEMBERED {
             self.judged_at.clear();
             self.horizon = self.horizon.max(judged_at + 1);

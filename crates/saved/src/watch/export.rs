@@ -1,18 +1,18 @@
 //! The table in a backup, as records that `importpackage` takes like any other: one for each armed row, and one
-//! for each thousand outpoints.
+//! for each thousand outpoints or tombstones. Each row keeps its stamp.
 
 use ferro_wire::WireError;
 
 use super::armed::Armed;
 use super::codec::{Codec, VERSION};
 use super::request::WatchChange;
-use super::row::{Finding, Item, Key, Row};
+use super::row::{Finding, Item, Key, Row, Stamped};
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, decode, missing};
-use crate::StorageError;
 use crate::transfer::{sealed, unsealed};
+use crate::{StorageError, Timestamp};
 
-const WATCHES_PER_RECORD: usize = 1_024;
+const ROWS_PER_RECORD: usize = 1_024;
 /// It looks like the export of a package of no length.
 const START: [u8; 2] = [0, VERSION];
 /// A record must fit in a request. Beyond this it has only the txids of spenders.
@@ -21,31 +21,35 @@ const MAX_SPENDER_BYTES: usize = 8 << 20;
 /// The rows of one moment.
 #[derive(Debug)]
 pub(crate) struct WatchSnapshot {
-    slots: SlotSet,
+    tombstones: SlotSet,
+    watches: SlotSet,
     armed: SlotSet,
     /// Where each record begins, once it is sorted.
     starts: Vec<Slot>,
 }
 
-/// Some watched outpoints with their spends, or an armed record.
+/// Some watched outpoints with their spends, an armed record, or else some tombstones.
 #[derive(Debug)]
 pub struct WatchExport {
     /// How many outpoints there are.
     pub outpoints: usize,
-    /// The record.
-    pub armed: Option<Armed>,
+    /// The record, and when it was armed.
+    pub armed: Option<(Armed, Timestamp)>,
     /// What [`WatchChange::import`] takes.
     pub bytes: Vec<u8>,
 }
 
 impl WatchSnapshot {
     pub(super) fn of(table: &Table) -> Self {
-        Self { slots: table.slots.clone(), armed: table.armed.clone(), starts: Vec::new() }
+        let [tombstones, watches, armed] =
+            [&table.tombstones, &table.watches, &table.armed].map(SlotSet::clone);
+        Self { tombstones, watches, armed, starts: Vec::new() }
     }
 
     pub fn sort(&mut self) {
-        let watches = self.watches_from(Slot(0)).step_by(WATCHES_PER_RECORD);
-        self.starts = watches.chain(self.armed.members_from(Slot(0))).collect();
+        let small = [&self.tombstones, &self.watches].into_iter();
+        let starts = small.flat_map(|set| set.members_from(Slot(0)).step_by(ROWS_PER_RECORD));
+        self.starts = starts.chain(self.armed.members_from(Slot(0))).collect();
     }
 
     pub fn count(&self) -> usize {
@@ -59,13 +63,12 @@ impl WatchSnapshot {
         get: impl Fn(u64) -> Result<Option<Vec<u8>>, StorageError>,
     ) -> Result<WatchExport, StorageError> {
         let (start, mut items, mut spender_bytes) = (self.starts[place], Vec::new(), 0);
-        let is_armed = self.armed.contains(start);
-        let slots = if is_armed {
-            vec![start]
-        } else {
-            self.watches_from(start).take(WATCHES_PER_RECORD).collect()
+        let (set, count) = match start {
+            _ if self.armed.contains(start) => (&self.armed, 1),
+            _ if self.watches.contains(start) => (&self.watches, ROWS_PER_RECORD),
+            _ => (&self.tombstones, ROWS_PER_RECORD),
         };
-        for slot in slots {
+        for slot in set.members_from(start).take(count) {
             let row: Row = decode(get(Key::Row(slot).number())?.as_deref())?.ok_or_else(missing)?;
             let finding: Option<Finding> = decode(get(Key::Finding(slot).number())?.as_deref())?;
             let mut finding = finding.filter(|finding| finding.is_spend_of(&row));
@@ -73,25 +76,23 @@ impl WatchSnapshot {
                 spender_bytes += spender.tx.as_ref().map_or(0, |tx| tx.bytes().len());
                 spender.tx.take_if(|_| spender_bytes > MAX_SPENDER_BYTES);
             }
-            items.push((row.item, finding));
+            items.push((row.into_stamped(), finding));
         }
-        let (armed, bytes) = (items[0].0.armed().cloned(), record_of(&items));
-        Ok(WatchExport { outpoints: items.len() - usize::from(is_armed), armed, bytes })
-    }
-
-    fn watches_from(&self, start: Slot) -> impl Iterator<Item = Slot> {
-        self.slots.members_from(start).filter(|slot| !self.armed.contains(*slot))
+        let Stamped(first, stamp) = &items[0].0;
+        let outpoints = if first.watched().is_some() { items.len() } else { 0 };
+        let armed = first.armed().cloned().zip(*stamp);
+        Ok(WatchExport { outpoints, armed, bytes: record_of(&items) })
     }
 }
 
 impl Armed {
     /// What [`WatchChange::import`] takes to arm it elsewhere.
-    pub fn export(&self) -> Vec<u8> {
-        record_of(&vec![(Item::Armed(Box::new(self.clone())), None)])
+    pub fn export(&self, stamp: Timestamp) -> Vec<u8> {
+        record_of(&vec![(Stamped(Item::Armed(Box::new(self.clone())), Some(stamp)), None)])
     }
 }
 
-fn record_of(items: &Vec<(Item, Option<Finding>)>) -> Vec<u8> {
+fn record_of(items: &Vec<(Stamped, Option<Finding>)>) -> Vec<u8> {
     sealed([&START[..1], &items.encode()].concat())
 }
 
@@ -99,12 +100,17 @@ impl WatchChange {
     /// `None` if these are not the bytes of a [`WatchExport`].
     pub fn import(bytes: &[u8]) -> Option<Result<Self, WireError>> {
         bytes.starts_with(&START).then(|| {
-            let items = Vec::<(Item, Option<Finding>)>::decode(&unsealed(bytes)?[1..])?;
-            items
-                .iter()
-                .filter_map(|(item, _)| item.armed())
-                .try_for_each(|armed| armed.open().map(drop))?;
-            Ok(Self::add(items))
+            let items = Vec::<(Stamped, Option<Finding>)>::decode(&unsealed(bytes)?[1..])?;
+            let is_removal = items.first().is_some_and(|(first, _)| first.0.is_tombstone());
+            for (Stamped(item, stamp), _) in &items {
+                match item {
+                    Item::Watch(_) if !is_removal => {}
+                    Item::Armed(armed) if !is_removal => _ = armed.open()?,
+                    Item::Tombstone(_) if is_removal && stamp.is_some() => {}
+                    _ => return Err(WireError::Invalid("kind of row")),
+                }
+            }
+            Ok(Self::copy(items))
         })
     }
 }

@@ -9,8 +9,8 @@
 //! | [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`] | Adding and removing rows, refills, backups and joining a group. |
-//! | [`waking`] | Firing and ending armed rows. |
+//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
+//! | [`deadline`], [`waking`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
 mod adoption;
@@ -18,12 +18,14 @@ mod armed;
 mod armed_page;
 mod changes;
 mod codec;
+mod deadline;
 mod draft;
 mod entry;
 mod export;
 mod listing;
 mod request;
 mod row;
+mod salvage;
 mod scan;
 mod search;
 mod slots;
@@ -34,12 +36,14 @@ mod waking;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, ChainView, Tx, Txid};
 use ferro_pool::Pool;
+use ferro_pool::blockers::Subject;
 use ferro_wire::{Moment, WireError};
 
 use super::calls::Calls;
 use super::context::Context;
 use super::disk::Store;
 use super::reconciler::Reconciler;
+use super::record::{Record, Submitter};
 use crate::{CallId, Event, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
 use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
@@ -84,6 +88,7 @@ pub(super) struct Watcher {
     changes: Changes,
     waking: Waking,
     adoption: Adoption,
+    seed: u64,
 }
 
 impl Watcher {
@@ -99,6 +104,7 @@ impl Watcher {
             removals,
             changes,
             adoption: Adoption::default(),
+            seed,
             waking: Waking::new(settings.keep_blocks),
         }
     }
@@ -110,6 +116,16 @@ impl Watcher {
 
     pub fn finish_loading(&mut self) {
         self.table.finish_loading();
+    }
+
+    /// All is loaded on a node that is in no group.
+    pub fn run_alone(&mut self, is_salvaged: bool, store: &mut Store) -> Result<(), StorageError> {
+        self.table.floor = table::read(Key::Floor, store)?.unwrap_or_default();
+        if is_salvaged {
+            salvage::raise_floor(KeyedHasher::new(self.seed).hash("floor"), &mut self.table, store);
+            salvage::end_again(&mut self.table, store)?;
+        }
+        Ok(())
     }
 
     /// All is loaded, and shows the changes up to `index`.
@@ -130,16 +146,27 @@ impl Watcher {
         }
     }
 
-    /// The latest armed record that holds `txid`, and when it was armed.
+    /// The latest armed record that would fire with `txid`, and when it was armed. A row that a call has just ended
+    /// may have yet to be removed.
     pub fn armed_with(
         &self,
         txid: Txid,
-        store: &Store,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
     ) -> Result<Option<(Armed, Timestamp)>, StorageError> {
-        let rows = self.table.holding(txid, store)?.into_iter().map(|(_, row)| row);
-        Ok(rows
-            .max_by_key(|row| row.serial)
-            .and_then(|row| Some((row.item.armed()?.clone(), draft::timestamp_of(row.serial)))))
+        let mut rows = self.table.holding(txid, &reconciler.records.store)?;
+        rows.sort_by_key(|(_, row)| (row.stamp, row.serial));
+        for (slot, row) in rows.iter().rev() {
+            if let Some(armed) = row.item.armed()
+                && let Ok(arming) = armed.open()
+                && !adoption::is_needless((*slot, row), &self.table, &reconciler.records)?
+                && let fired = armed.fired(arming, row.stamp, self.table.index_of(*slot, row))
+                && fired.keeps(txid, reconciler, cx)?
+            {
+                return Ok(Some((armed.clone(), row.stamp)));
+            }
+        }
+        Ok(None)
     }
 
     pub fn armed_page(&self, query: ArmedQuery, store: &Store) -> Result<ArmedPage, StorageError> {
@@ -226,6 +253,7 @@ impl Watcher {
             _ if is_new => self.disown(0, store),
             own => self.table.set_own(own.unwrap_or_default()),
         }
+        self.adoption = Adoption::of(&self.table);
         Ok(())
     }
 
@@ -250,8 +278,10 @@ impl Watcher {
         true
     }
 
-    pub fn is_arming(&self, txid: Txid) -> bool {
+    /// Whether a row has this transaction, is about to, or cannot be read.
+    pub fn may_hold(&self, txid: Txid, store: &Store) -> bool {
         self.changes.arms(txid)
+            || !self.table.holding(txid, store).is_ok_and(|rows| rows.is_empty())
     }
 
     pub fn handle_deposed(&mut self) {
@@ -275,9 +305,25 @@ impl Watcher {
     }
 
     pub fn handle_pooled(&mut self, tx: &Tx) {
-        if !self.table.slots.is_empty() {
+        if !self.table.is_idle() {
             self.scan.arrivals.push(tx.clone());
+            for slot in self.table.listeners_of(Subject::Tx(tx.txid())) {
+                self.table.woken.insert(slot);
+            }
         }
+    }
+
+    /// Has the armed rows checked that a new record may end.
+    pub fn handle_saved(&mut self, record: &Record) {
+        let table = &mut self.table;
+        if table.armed.is_empty() || record.submitter != Submitter::Wallet || !record.is_of_a_call()
+        {
+            return;
+        }
+        let coins = record.submitted_txs().flat_map(Tx::outpoints);
+        let rivals = coins.flat_map(|coin| table.listeners_of(Subject::Coin(coin)));
+        let named = record.names().flat_map(|txid| table.index.find(Subject::Tx(txid))).map(Slot);
+        Vec::from_iter(rivals.chain(named)).into_iter().for_each(|slot| table.doubt(slot));
     }
 
     pub fn handle_tip_change(&mut self, fork_height: u32, chain: &dyn ChainView) {
@@ -321,6 +367,7 @@ impl Watcher {
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
+        calls.follow(self.table.highest_stamp, cx.clock);
         if cx.is_ready {
             let parts =
                 &mut Parts { table: &mut self.table, scan: &mut self.scan, calls, reconciler };
@@ -333,7 +380,7 @@ impl Watcher {
             }
         }
         self.adoption.run_slice((&mut self.table, &mut self.scan), &mut reconciler.records, cx);
-        self.changes.advance(&self.table, &self.removals, &mut reconciler.records, cx);
+        self.changes.advance(&self.table, &self.removals, (calls, &mut reconciler.records), cx);
     }
 
     /// Does one slice of the scan. It may have a job to give.

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use ferro_chain::{OutPoint, Txid};
 
 use super::armed::Armed;
-use super::row::{Finding, Item};
+use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
+use crate::{Ending, ImportOutcome, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
 pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
@@ -17,27 +18,29 @@ pub struct WatchChange {
     pub(super) steps: VecDeque<Step>,
     /// The last transaction of each of a channel's rows that it has ended before they fired.
     pub(super) disarmed: Vec<Txid>,
+    pub(super) source: Source,
+    /// For the tombstone that is next: where its channel's rows go on, and the latest stamp that it has ended.
+    pub(super) progress: (Slot, Timestamp),
+    /// What has become of copies so far.
+    pub(super) outcome: ImportOutcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Source {
+    /// A wallet asks for it now, so it comes after all that is here.
+    Call,
+    /// It is from a backup or a member's own disk. Stamps say what came after it.
+    Copy,
+    /// The node ends rows that have done their job.
+    Node,
 }
 
 #[derive(Clone, Debug)]
 pub(super) enum Step {
-    /// With what a backup knows of its spend.
-    Add(Item, Option<Box<Finding>>),
-    Remove(Name),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Name {
-    Watch(OutPoint),
-    Armed(Txid),
-    /// The armed rows of a funding outpoint, from this slot on.
-    Channel(OutPoint, Slot),
-    /// The row in this slot, if it still has this serial. Unless it is buried, its successor is durable.
-    Row {
-        slot: Slot,
-        serial: u64,
-        is_buried: bool,
-    },
+    /// With what a backup knows of its spend. A tombstone also removes the rows that it ends.
+    Add(Stamped, Option<Box<Finding>>),
+    /// Removes the row in this slot, if it still has this serial. Without an ending, nobody is told.
+    End { slot: Slot, serial: u64, ending: Option<Ending> },
 }
 
 /// A limit that a call would exceed.
@@ -57,47 +60,64 @@ pub enum WatchLimit {
 impl WatchChange {
     /// Watches those of `outpoints` that are not watched yet.
     pub fn watch(outpoints: Vec<OutPoint>) -> Self {
-        Self::of(outpoints.into_iter().map(|outpoint| Step::Add(Item::Watch(outpoint), None)))
+        Self::call(outpoints.into_iter().map(Item::Watch))
     }
 
     /// Forgets those that are, and their spends.
     pub fn unwatch(outpoints: Vec<OutPoint>) -> Self {
-        Self::of(outpoints.into_iter().map(|outpoint| Step::Remove(Name::Watch(outpoint))))
+        Self::call(outpoints.into_iter().map(Removal::Watch).map(Item::Tombstone))
     }
 
     /// Ends the armed records that name this funding outpoint.
     pub fn disarm_channel(funding: OutPoint) -> Self {
-        Self::of([Step::Remove(Name::Channel(funding, Slot(0)))])
+        Self::call([Item::Tombstone(Removal::Channel(funding))])
     }
 
     pub(crate) fn disarm(txid: Txid) -> Self {
-        Self::of([Step::Remove(Name::Armed(txid))])
+        Self::call([Item::Tombstone(Removal::Armed(txid))])
     }
 
     /// The change that saves this record.
     pub fn arm(armed: Armed) -> Self {
-        Self::of([Step::Add(Item::Armed(Box::new(armed)), None)])
+        Self::call([Item::Armed(Box::new(armed))])
     }
 
-    pub(super) fn add(items: Vec<(Item, Option<Finding>)>) -> Self {
-        Self::of(items.into_iter().map(|(item, finding)| Step::Add(item, finding.map(Box::new))))
+    pub(super) fn copy(items: Vec<(Stamped, Option<Finding>)>) -> Self {
+        let add = |(item, finding): (_, Option<_>)| Step::Add(item, finding.map(Box::new));
+        Self::of(Source::Copy, items.into_iter().map(add))
     }
 
     /// Whether it arms a record that holds this transaction.
     pub(super) fn arms(&self, txid: Txid) -> bool {
-        matches!(self.steps.front(), Some(Step::Add(item, _)) if item.holds(txid))
+        self.next_item().is_some_and(|item| item.holds(txid))
     }
 
-    pub(super) fn of(steps: impl IntoIterator<Item = Step>) -> Self {
-        Self { steps: steps.into_iter().collect(), disarmed: Vec::new() }
+    pub(super) fn of(source: Source, steps: impl IntoIterator<Item = Step>) -> Self {
+        let (steps, (disarmed, progress)) = (steps.into_iter().collect(), Default::default());
+        Self { steps, disarmed, source, progress, outcome: ImportOutcome::Known }
     }
 
     pub(crate) fn is_of_channel(&self) -> bool {
-        matches!(self.steps.front(), Some(Step::Remove(Name::Channel(..))))
+        self.source == Source::Call
+            && matches!(self.next_item(), Some(Item::Tombstone(Removal::Channel(_))))
     }
 
     /// Whether it takes rows out. The order of calls matters only if they differ in this.
     pub fn is_removal(&self) -> bool {
-        matches!(self.steps.front(), Some(Step::Remove(_)))
+        self.steps.front().is_some_and(|step| step.item().is_none_or(Item::is_tombstone))
+    }
+
+    pub(super) fn next_item(&self) -> Option<&Item> {
+        self.steps.front()?.item()
+    }
+
+    fn call(items: impl IntoIterator<Item = Item>) -> Self {
+        Self::of(Source::Call, items.into_iter().map(|item| Step::Add(Stamped(item, None), None)))
+    }
+}
+
+impl Step {
+    pub fn item(&self) -> Option<&Item> {
+        if let Self::Add(Stamped(item, _), _) = self { Some(item) } else { None }
     }
 }

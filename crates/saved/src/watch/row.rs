@@ -9,11 +9,16 @@ use ferro_wire::{Reader, WireError, Writer};
 use super::armed::Armed;
 use super::codec::{Codec, codec_of_fields};
 use super::slots::Slot;
+use crate::Timestamp;
 
 /// The table's part of the store. A lone node writes in order of key, so the mark follows the findings.
 pub(crate) const KEYS: Range<u64> = 1 << 62..1 << 63;
 /// A spender is kept with each outpoint that it spends, unless all those copies could take more than this.
 const MAX_COPIES_BYTES: usize = 256 << 10;
+/// Serials keep up with the clock, so that a disk which is rolled back does not use one twice.
+pub(super) const SERIALS_PER_MS: u64 = 1 << 12;
+/// In the byte that gives an item's kind, says that a stamp follows the item.
+const HAS_STAMP: u8 = 0x80;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Key {
@@ -23,6 +28,8 @@ pub(super) enum Key {
     Mark,
     Own,
     Size,
+    /// The lowest slot that a lone node may use, once it has been [salvaged](super::salvage).
+    Floor,
 }
 
 /// What a wallet has asked for. Every member has the same.
@@ -32,13 +39,42 @@ pub(super) struct Row {
     pub serial: u64,
     /// The index that the log had reached when its call was judged.
     pub judged_at: u64,
+    /// The place of its latest call among all calls. It keeps that in a backup and in another group.
+    pub stamp: Timestamp,
     pub item: Item,
 }
+
+/// A row that has yet to get its place in a table. That of a call has no stamp, nor has one from an earlier release.
+#[derive(Clone, Debug)]
+pub(super) struct Stamped(pub Item, pub Option<Timestamp>);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Item {
     Watch(OutPoint),
     Armed(Box<Armed>),
+    /// It ends the rows that it covers, if they have no later stamp, however they may come back.
+    Tombstone(Removal),
+    /// The member whose store's id has this hash has [handed over](super::adoption) all its own rows.
+    HandOver(Txid),
+}
+
+/// What a wallet has removed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Removal {
+    Watch(OutPoint),
+    /// The armed rows that hold this transaction.
+    Armed(Txid),
+    /// Those that name this funding outpoint.
+    Channel(OutPoint),
+}
+
+/// No two rows have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RowId {
+    Watch(OutPoint),
+    Armed(Txid),
+    Tombstone(Removal),
+    HandOver(Txid),
 }
 
 /// What every change of the rows also writes.
@@ -113,6 +149,7 @@ impl Key {
             Self::Mark,
             Self::Own,
             Self::Size,
+            Self::Floor,
         ];
         kinds.into_iter().find(|kind| kind.number() == key).ok_or(WireError::Invalid("key"))
     }
@@ -125,6 +162,7 @@ impl Key {
             Self::Mark => (2, Slot(1)),
             Self::Own => (2, Slot(2)),
             Self::Size => (2, Slot(3)),
+            Self::Floor => (2, Slot(4)),
         };
         KEYS.start + (kind << u32::BITS) + u64::from(slot)
     }
@@ -143,19 +181,58 @@ impl Item {
         self.armed().is_some_and(|armed| armed.txids.contains(&txid))
     }
 
-    /// No two rows have the same.
-    pub fn id(&self) -> OutPoint {
+    pub fn is_tombstone(&self) -> bool {
+        matches!(self, Self::Tombstone(_))
+    }
+
+    pub fn id(&self) -> RowId {
         match self {
-            Self::Watch(outpoint) => *outpoint,
-            Self::Armed(armed) => OutPoint::new(armed.id(), u32::MAX),
+            Self::Watch(outpoint) => RowId::Watch(*outpoint),
+            Self::Armed(armed) => RowId::Armed(armed.id()),
+            Self::Tombstone(removal) => RowId::Tombstone(*removal),
+            Self::HandOver(store) => RowId::HandOver(*store),
         }
     }
 
     /// What the index has it under.
     pub fn subjects(&self) -> impl Iterator<Item = Subject> {
+        let only = match self {
+            Self::Watch(outpoint) => Some(Subject::Coin(*outpoint)),
+            Self::Armed(_) => None,
+            Self::Tombstone(removal) => Some(removal.subject()),
+            Self::HandOver(store) => Some(Subject::Tx(*store)),
+        };
         let txids =
             self.armed().into_iter().flat_map(|armed| armed.txids.iter().chain(&armed.awaited));
-        txids.copied().map(Subject::Tx).chain(self.watched().map(Subject::Coin))
+        txids.copied().map(Subject::Tx).chain(only)
+    }
+
+    /// The removals that cover it.
+    pub fn removals(&self) -> impl Iterator<Item = Removal> {
+        let of_armed = self.armed().into_iter().flat_map(|armed| {
+            let by_txid = armed.txids.iter().copied().map(Removal::Armed);
+            by_txid.chain(armed.funding.map(Removal::Channel))
+        });
+        of_armed.chain(self.watched().map(Removal::Watch))
+    }
+}
+
+impl Removal {
+    pub fn subject(self) -> Subject {
+        match self {
+            Self::Watch(coin) | Self::Channel(coin) => Subject::Coin(coin),
+            Self::Armed(txid) => Subject::Tx(txid),
+        }
+    }
+
+    pub fn covers(self, item: &Item) -> bool {
+        item.removals().any(|removal| removal == self)
+    }
+}
+
+impl Row {
+    pub fn into_stamped(self) -> Stamped {
+        Stamped(self.item, Some(self.stamp))
     }
 }
 
@@ -182,20 +259,53 @@ impl Spender {
     }
 }
 
-impl Codec for Item {
-    fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
+impl Item {
+    fn write<'a>(&self, stamp: Option<Timestamp>, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
+        let flag = if stamp.is_some() { HAS_STAMP } else { 0 };
         match self {
-            Self::Watch(outpoint) => outpoint.write(bytes.u8(0)),
-            Self::Armed(armed) => armed.write(bytes.u8(1)),
-        }
+            Self::Watch(outpoint) => outpoint.write(bytes.u8(flag)),
+            Self::Armed(armed) => armed.write(bytes.u8(flag | 2)),
+            Self::Tombstone(Removal::Watch(outpoint)) => outpoint.write(bytes.u8(flag | 3)),
+            Self::Tombstone(Removal::Armed(txid)) => txid.write(bytes.u8(flag | 4)),
+            Self::Tombstone(Removal::Channel(funding)) => funding.write(bytes.u8(flag | 5)),
+            Self::HandOver(store) => store.write(bytes.u8(flag | 6)),
+        };
+        stamp.iter().fold(bytes, |bytes, stamp| bytes.u64(stamp.0))
+    }
+}
+
+impl Codec for Stamped {
+    fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
+        self.0.write(self.1, bytes)
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        match reader.u8()? {
-            0 => Codec::read(reader).map(Self::Watch),
-            1 => Codec::read(reader).map(|armed| Self::Armed(Box::new(armed))),
-            _ => Err(WireError::Invalid("kind of row")),
-        }
+        let kind = reader.u8()?;
+        let item = match kind & !HAS_STAMP {
+            0 => Item::Watch(Codec::read(reader)?),
+            1 => Item::Armed(Box::new(Armed::read_without_height(reader)?)),
+            2 => Item::Armed(Box::new(Codec::read(reader)?)),
+            3 => Item::Tombstone(Removal::Watch(Codec::read(reader)?)),
+            4 => Item::Tombstone(Removal::Armed(Codec::read(reader)?)),
+            5 => Item::Tombstone(Removal::Channel(Codec::read(reader)?)),
+            6 => Item::HandOver(Codec::read(reader)?),
+            _ => return Err(WireError::Invalid("kind of row")),
+        };
+        let stamp = (kind & HAS_STAMP != 0).then(|| reader.u64().map(Timestamp));
+        Ok(Self(item, stamp.transpose()?))
+    }
+}
+
+impl Codec for Row {
+    fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
+        self.item.write(Some(self.stamp), bytes.u64(self.serial).u64(self.judged_at))
+    }
+
+    /// One without a stamp counts as the last call of the millisecond that its serial shows.
+    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let ((serial, judged_at), Stamped(item, stamp)): ((u64, _), _) = Codec::read(reader)?;
+        let stamp = stamp.unwrap_or(Timestamp(serial / SERIALS_PER_MS * 1_000 + 999));
+        Ok(Self { serial, judged_at, stamp, item })
     }
 }
 
@@ -222,5 +332,3 @@ codec_of_fields!(Size: index_words, fundings);
 codec_of_fields!(BlockId: height, hash);
 codec_of_fields!(Mark: block, serial);
 codec_of_fields!(Finding: serial, block, spender);
-
-codec_of_fields!(Row: serial, judged_at, item);

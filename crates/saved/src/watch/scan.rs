@@ -41,6 +41,7 @@ pub struct ScanContext<'a> {
 
 #[derive(Default)]
 pub(super) struct Scan {
+    is_started: bool,
     tip_height: u32,
     /// How many transactions of the next block have been read.
     position: u32,
@@ -60,7 +61,8 @@ pub(super) struct Scan {
     searched: Vec<(Sought, Option<Finding>)>,
     /// The blocks that have just spent fundings, until those channels have been checked.
     pub closings: BTreeMap<OutPoint, BlockId>,
-    unreadable: Vec<Slot>,
+    /// The rows that are to be checked again, since a read has failed.
+    pub unreadable: Vec<Slot>,
     retry_at: Moment,
     pub events: Vec<Event>,
 }
@@ -74,7 +76,7 @@ impl Scan {
             table.doubt_all(store);
         }
         table.scanned_height = tree[marked.map_or(tip, |id| tree.fork(id, tip))].height();
-        self.tip_height = chain.tip().height;
+        (self.is_started, self.tip_height) = (true, chain.tip().height);
         for found in table.findings.values_mut() {
             found.is_active =
                 found.block.height <= table.scanned_height && found.block.is_in(chain);
@@ -93,7 +95,7 @@ impl Scan {
     ) -> bool {
         let is_reorganization = fork_height < self.tip_height;
         self.tip_height = chain.tip().height;
-        if table.slots.is_empty() {
+        if table.is_idle() {
             (table.scanned_height, self.position) = (self.tip_height, 0);
         } else if is_reorganization {
             (table.scanned_height, self.position) = (table.scanned_height.min(fork_height), 0);
@@ -153,6 +155,7 @@ impl Scan {
             || self.search.has_job()
             || is_ready && !table.unchecked.is_empty();
         match has_work {
+            _ if !self.is_started => Moment::NEVER,
             true => Moment::START,
             false if self.unreadable.is_empty() && self.postponed.is_empty() => Moment::NEVER,
             false => self.retry_at,
@@ -192,7 +195,7 @@ impl Scan {
         let has_checked_armed = table.unchecked_armed.is_empty() && table.woken.is_empty();
         if self.is_complete(table) && has_checked_armed && chain.steps_being_saved().is_empty() {
             let mark = self.covered(table, chain);
-            table.set_mark((!table.slots.is_empty()).then_some(mark), store);
+            table.set_mark((!table.is_idle()).then_some(mark), store);
         }
     }
 

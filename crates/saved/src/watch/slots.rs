@@ -1,6 +1,6 @@
 //! The places of rows, and sets of them at a bit each.
 
-/// A row's place. It is used again, so the store's keys stay dense.
+/// A row's place. It is used again once its row has been removed, so the store's keys stay dense.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Slot(pub u32);
 
@@ -10,10 +10,12 @@ impl Slot {
 }
 
 const WORD_BITS: u32 = u64::BITS;
+/// A page has no words beyond its last member's, so slots that are passed over cost next to nothing.
+const WORDS_PER_PAGE: usize = 1 << 15;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct SlotSet {
-    words: Vec<u64>,
+    pages: Vec<Vec<u64>>,
     len: usize,
     /// No word before this one has a member.
     first_word: usize,
@@ -30,21 +32,20 @@ impl SlotSet {
 
     pub fn contains(&self, slot: Slot) -> bool {
         let (word, bit) = place(slot);
-        self.words.get(word).is_some_and(|word| word & bit != 0)
+        self.word(word) & bit != 0
     }
 
     pub fn insert(&mut self, slot: Slot) {
         let (word, bit) = place(slot);
         self.len += usize::from(!self.contains(slot));
-        self.words.resize(self.words.len().max(word + 1), 0);
-        self.words[word] |= bit;
+        *self.word_mut(word) |= bit;
         self.first_word = self.first_word.min(word);
     }
 
     pub fn remove(&mut self, slot: Slot) {
         if self.contains(slot) {
             let (word, bit) = place(slot);
-            self.words[word] &= !bit;
+            *self.word_mut(word) &= !bit;
             self.len -= 1;
         }
     }
@@ -58,25 +59,41 @@ impl SlotSet {
     }
 
     pub fn members_from(&self, start: Slot) -> impl Iterator<Item = Slot> {
-        let words = self.words.iter().copied().enumerate().skip(place(start).0);
-        words.flat_map(members).filter(move |slot| *slot >= start)
+        self.words_from(place(start).0).flat_map(members).filter(move |slot| *slot >= start)
     }
 
     pub fn count_from(&self, start: Slot) -> usize {
         let (first, bit) = place(start);
-        let masks = std::iter::once(!(bit - 1)).chain(std::iter::repeat(u64::MAX));
-        self.words
-            .iter()
-            .skip(first)
-            .zip(masks)
-            .map(|(word, mask)| (word & mask).count_ones() as usize)
-            .sum()
+        let mask = |index| if index == first { !(bit - 1) } else { u64::MAX };
+        self.words_from(first).map(|(index, word)| (word & mask(index)).count_ones() as usize).sum()
     }
 
     /// The slots from `start` on that it lacks, lowest first and without end.
     pub fn gaps(&self, start: Slot) -> impl Iterator<Item = Slot> {
-        let words = self.words.iter().map(|word| !word).chain(std::iter::repeat(u64::MAX));
-        words.enumerate().skip(place(start).0).flat_map(members).filter(move |slot| *slot >= start)
+        let words = (place(start).0..).map(|index| (index, !self.word(index)));
+        words.flat_map(members).filter(move |slot| *slot >= start)
+    }
+
+    fn word(&self, index: usize) -> u64 {
+        let page = self.pages.get(index / WORDS_PER_PAGE);
+        page.and_then(|page| page.get(index % WORDS_PER_PAGE)).copied().unwrap_or(0)
+    }
+
+    fn word_mut(&mut self, index: usize) -> &mut u64 {
+        let (page, at) = (index / WORDS_PER_PAGE, index % WORDS_PER_PAGE);
+        self.pages.resize(self.pages.len().max(page + 1), Vec::new());
+        let page = &mut self.pages[page];
+        page.resize(page.len().max(at + 1), 0);
+        &mut page[at]
+    }
+
+    fn words_from(&self, first: usize) -> impl Iterator<Item = (usize, u64)> {
+        let pages = self.pages.iter().enumerate().skip(first / WORDS_PER_PAGE);
+        pages.flat_map(move |(page, words)| {
+            let start = page * WORDS_PER_PAGE;
+            let words = words.iter().enumerate().skip(first.saturating_sub(start));
+            words.map(move |(at, word)| (start + at, *word))
+        })
     }
 }
 
@@ -102,10 +119,14 @@ mod tests {
 
     #[test]
     fn it_agrees_with_a_btree() {
+        [0, 3 * WORDS_PER_PAGE as u32 * WORD_BITS - 150].into_iter().for_each(agrees_from);
+    }
+
+    fn agrees_from(first: u32) {
         let (mut set, mut model) = (SlotSet::default(), BTreeSet::new());
         for step in 0..20_000u64 {
             let draw = KeyedHasher::new(1).hash(&step);
-            let slot = Slot((draw >> 8) as u32 % 300);
+            let slot = Slot(first + (draw >> 8) as u32 % 300);
             match draw % 5 {
                 0 => assert_eq!(set.pop_first(), model.pop_first()),
                 1 => _ = (set.remove(slot), model.remove(&slot)),

@@ -6,12 +6,13 @@ use ferro_chain::{ChainView, OutPoint, Txid, prefetch};
 use ferro_pool::blockers::Subject;
 use ferro_wire::WireError;
 
+use super::armed::Armed;
 use super::codec::Codec;
 use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Row, Size};
 use super::slots::{Slot, SlotSet};
-use crate::StorageError;
 use crate::disk::Store;
 use crate::index::SubjectIndex;
+use crate::{StorageError, Timestamp};
 
 /// Stands in the index for all the armed rows of a funding outpoint. A busy channel has too many for one tag.
 pub(super) const CHANNEL: Slot = Slot(Slot::END.0 - 1);
@@ -24,6 +25,14 @@ pub(super) struct Table {
     pub own: Own,
     pub own_count: usize,
     pub index: SubjectIndex,
+    /// New rows get no slot below this one.
+    pub floor: Slot,
+    pub highest_stamp: Timestamp,
+    /// Those of the slots that hold watched outpoints.
+    pub watches: SlotSet,
+    /// Those that hold tombstones, and the same with their serials.
+    pub tombstones: SlotSet,
+    pub tombstones_by_age: BTreeSet<(u64, Slot)>,
     /// Those of the slots that hold armed records, and the disk that those take.
     pub armed: SlotSet,
     pub armed_bytes: u64,
@@ -42,9 +51,14 @@ pub(super) struct Table {
     pub unchecked_armed: SlotSet,
     /// Armed rows whose parents may just have come. They go before all else.
     pub woken: SlotSet,
+    /// Those that sleep on although their awaited parents have come. Every start checks them again.
+    pub listeners: SlotSet,
+    /// The tag of each coin that they spend and each parent that they lack, and then their slots. Very many may
+    /// share one.
+    listening: BTreeSet<u64>,
     /// Those that have fired in this run.
     pub fired: SlotSet,
-    /// Those, and the ones whose fundings have been spent for long enough.
+    /// Those, the ones that later calls have ended, and the ones whose fundings have been spent for long enough.
     pub ending: SlotSet,
     /// What the next start may rely on.
     pub mark: Option<Mark>,
@@ -72,6 +86,13 @@ impl Table {
             slots,
             own: Own::default(),
             own_count: 0,
+            floor: Slot(0),
+            highest_stamp: Timestamp::default(),
+            watches: SlotSet::default(),
+            tombstones: SlotSet::default(),
+            tombstones_by_age: BTreeSet::new(),
+            listeners: SlotSet::default(),
+            listening: BTreeSet::new(),
             index: SubjectIndex::with_capacity(seed, size.index_words as usize),
             armed,
             armed_bytes,
@@ -116,13 +137,18 @@ impl Table {
                 }
             }
             Key::Head => self.head = Head::decode(bytes)?,
-            Key::Mark | Key::Own | Key::Size => {}
+            Key::Mark | Key::Own | Key::Size | Key::Floor => {}
         }
         Ok(())
     }
 
     pub fn watched_count(&self) -> usize {
-        self.slots.len() - self.armed.len()
+        self.watches.len()
+    }
+
+    /// Whether there is nothing to look for in the pool and the blocks.
+    pub fn is_idle(&self) -> bool {
+        self.watches.is_empty() && self.armed.is_empty()
     }
 
     pub fn finish_loading(&mut self) {
@@ -143,8 +169,50 @@ impl Table {
         is_wanted: impl Fn(&Item) -> bool,
         store: &Store,
     ) -> Result<Vec<(Slot, Row)>, StorageError> {
+        self.find_among(&self.slots, subject, is_wanted, store)
+    }
+
+    /// The tombstones that cover an item, whatever their stamps.
+    pub fn tombstones_of(
+        &self,
+        item: &Item,
+        store: &Store,
+    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+        let mut found = Vec::new();
+        for removal in item.removals().take_while(|_| !self.tombstones.is_empty()) {
+            let is_its = |other: &Item| *other == Item::Tombstone(removal);
+            found.extend(self.find_among(&self.tombstones, removal.subject(), is_its, store)?);
+        }
+        Ok(found)
+    }
+
+    /// Whether a row is here only because a disk has brought it back, or has missed its end.
+    pub fn is_removed(&self, row: &Row, store: &Store) -> Result<bool, StorageError> {
+        Ok(self.tombstones_of(&row.item, store)?.iter().any(|(_, it)| it.stamp >= row.stamp))
+    }
+
+    /// Has [`listeners_of`](Self::listeners_of) give this slot, for as long as it has its row.
+    pub fn listen(&mut self, slot: Slot, subjects: impl Iterator<Item = Subject>) {
+        self.listeners.insert(slot);
+        self.listening.extend(self.index.words(subjects, slot.0));
+    }
+
+    pub fn listeners_of(&self, subject: Subject) -> Vec<Slot> {
+        let tag = (!self.listening.is_empty()).then(|| self.index.tag(subject));
+        let words =
+            tag.into_iter().flat_map(|tag| self.listening.range(tag..=tag | u64::from(u32::MAX)));
+        words.map(|word| Slot(*word as u32)).collect()
+    }
+
+    fn find_among(
+        &self,
+        slots: &SlotSet,
+        subject: Subject,
+        is_wanted: impl Fn(&Item) -> bool,
+        store: &Store,
+    ) -> Result<Vec<(Slot, Row)>, StorageError> {
         let mut rows = Vec::new();
-        for slot in self.index.find(subject).map(Slot).filter(|slot| self.slots.contains(*slot)) {
+        for slot in self.index.find(subject).map(Slot).filter(|slot| slots.contains(*slot)) {
             let row = read::<Row>(Key::Row(slot), store)?;
             rows.extend(row.filter(|row| is_wanted(&row.item)).map(|row| (slot, row)));
         }
@@ -189,9 +257,10 @@ impl Table {
 
     /// Has the coins asked about a row again.
     pub fn doubt(&mut self, slot: Slot) {
-        match self.armed.contains(slot) {
-            true => self.unchecked_armed.insert(slot),
-            false => self.unchecked.insert(slot),
+        if self.armed.contains(slot) {
+            self.unchecked_armed.insert(slot);
+        } else if self.watches.contains(slot) {
+            self.unchecked.insert(slot);
         }
     }
 
@@ -213,6 +282,17 @@ impl Table {
     pub fn remove(&mut self, slot: Slot, row: &Row, store: &mut Store) {
         self.save_size(store);
         self.own_count -= usize::from(self.is_own(slot));
+        if self.listeners.contains(slot)
+            && let Some(Ok(arming)) = row.item.armed().map(Armed::open)
+        {
+            let parents = arming.parents().into_iter().map(Subject::Tx);
+            for word in self.index.words(parents.chain(arming.coins().map(Subject::Coin)), slot.0) {
+                self.listening.remove(&word);
+            }
+        }
+        self.tombstones_by_age.remove(&(row.serial, slot));
+        let Self { watches, tombstones, listeners, .. } = self;
+        [watches, tombstones, listeners].into_iter().for_each(|set| set.remove(slot));
         let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
         [slots, armed, unchecked, unchecked_armed, woken, fired, ending]
             .into_iter()
@@ -228,6 +308,12 @@ impl Table {
         if self.findings.remove(&row.serial).is_some() || armed.is_some() {
             store.delete_later(Key::Finding(slot).number());
         }
+    }
+
+    /// Forgets a row that no entry will remove, and deletes it in the background.
+    pub fn discard(&mut self, slot: Slot, row: &Row, store: &mut Store) {
+        self.remove(slot, row, store);
+        store.delete_later(Key::Row(slot).number());
     }
 
     /// Keeps a row's finding, unless it has a better one. Returns whether that is now its confirmed spend.
@@ -288,9 +374,18 @@ impl Table {
     fn add(&mut self, slot: Slot, row: &Row) -> Option<OutPoint> {
         self.slots.insert(slot);
         self.head.last_serial = self.head.last_serial.max(row.serial);
-        if let Some(armed) = row.item.armed() {
-            self.armed.insert(slot);
-            self.armed_bytes += armed.disk_bytes();
+        self.highest_stamp = self.highest_stamp.max(row.stamp);
+        match &row.item {
+            Item::Watch(_) => self.watches.insert(slot),
+            Item::Armed(armed) => {
+                self.armed.insert(slot);
+                self.armed_bytes += armed.disk_bytes();
+            }
+            Item::Tombstone(_) => {
+                self.tombstones.insert(slot);
+                self.tombstones_by_age.insert((row.serial, slot));
+            }
+            Item::HandOver(_) => {}
         }
         if self.mark.is_none_or(|mark| row.serial > mark.serial) {
             self.doubt(slot);

@@ -1,7 +1,8 @@
 //! Decides when an armed row fires, and when it ends.
 //!
 //! A check asks the pool and the chain, so it is right at any time, and may be made too often. The scan calls for
-//! one when a parent comes or a funding is spent, and an alarm when a lock ends or that spend is buried.
+//! one when a parent comes or a funding is spent, an alarm when a lock ends or that spend is buried, and a new
+//! record if it may have ended the row.
 //!
 //! Each member fires by itself. The row stays, and fires again after a crash, until the leader or the lone node
 //! finds its ordinary record durable. From then on reorganizations are that record's business.
@@ -10,28 +11,33 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ferro_chain::{ChainView, DiskAllowance, GENESIS_TXID, OutPoint};
+use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
-use super::armed::{Armed, Arming, Lock};
+use super::adoption::is_needless;
+use super::armed::Lock;
 use super::codec::Codec;
-use super::request::{Name, Step, WatchChange};
+use super::deadline::count_start;
+use super::request::{Source, Step, WatchChange};
 use super::row::{BlockId, Finding, Key, Row};
 use super::scan::Scan;
 use super::slots::Slot;
 use super::table::{Table, read};
 use crate::calls::Calls;
-use crate::calls::firing::Fired;
+use crate::calls::firing::Standing;
 use crate::context::Context;
 use crate::disk::Store;
 use crate::reconciler::Reconciler;
+use crate::{Ending, StorageError};
 
 /// About 2 ms if the rows sleep on, and ten times that if all fire. Each slice more would keep the last justice
 /// waiting for a whole turn of the main loop.
 const CHECKS_PER_SLICE: usize = 512;
 /// How long a fired row waits for its record to be durable, before that is asked again.
 const PAUSE: Duration = Duration::from_millis(250);
-/// A member that starts waits this long for a leader, who may know that its rows were abandoned.
-const START_PATIENCE: Duration = Duration::from_secs(2);
+/// Stops a loop of removals from filling memory. Beyond so many tombstones the oldest go, some in each round.
+const MAX_TOMBSTONES: usize = if cfg!(test) { 16 } else { 1 << 20 };
+const TRIMMED_PER_ROUND: usize = 1 << 16;
 
 pub(super) struct Waking {
     /// By the height, and by the median time, at which they are due.
@@ -39,7 +45,6 @@ pub(super) struct Waking {
     /// Where and when the round through the ending rows goes on.
     round: (Slot, Moment),
     keep_blocks: u32,
-    started_at: Option<Moment>,
     held_until: Moment,
 }
 
@@ -53,8 +58,8 @@ pub(super) struct Parts<'a> {
 
 impl Waking {
     pub fn new(keep_blocks: u32) -> Self {
-        let (alarms, round, started_at, held_until) = Default::default();
-        Self { alarms, round, keep_blocks, started_at, held_until }
+        let (alarms, round, held_until) = Default::default();
+        Self { alarms, round, keep_blocks, held_until }
     }
 
     /// After a reorganization, any lock may end sooner, and any funding be unspent.
@@ -80,21 +85,15 @@ impl Waking {
 
     pub fn poll_timeout(&self, table: &Table) -> Moment {
         let has_checks = !table.woken.is_empty() || !table.unchecked_armed.is_empty();
-        let moments = [
-            has_checks.then_some(self.held_until),
-            (!table.ending.is_empty()).then_some(self.round.1),
-        ];
+        let moments =
+            [has_checks.then_some(self.held_until), has_endings(table).then_some(self.round.1)];
         moments.into_iter().flatten().min().unwrap_or(Moment::NEVER)
     }
 
     pub fn run_slice(&mut self, parts: &mut Parts<'_>, cx: &mut Context<'_>) {
         let (now, allowance) = (cx.clock.now, DiskAllowance::new(cx.chain));
-        let is_starting = now < *self.started_at.get_or_insert(now) + START_PATIENCE;
-        if cx
-            .log
-            .as_ref()
-            .is_some_and(|log| !log.is_caught_up() && (is_starting || log.leader().is_some()))
-        {
+        // Its group may know that its rows were abandoned.
+        if cx.is_restrained() {
             return self.held_until = now + PAUSE / 10;
         }
         let chain = cx.chain;
@@ -103,8 +102,8 @@ impl Waking {
             let Some(slot) = woken.pop_first().or_else(|| unchecked_armed.pop_first()) else {
                 return parts.scan.closings.clear();
             };
-            if !parts.table.fired.contains(slot) {
-                self.check(slot, parts, cx);
+            if !parts.table.fired.contains(slot) && self.check(slot, parts, cx).is_err() {
+                parts.scan.unreadable.push(slot);
             }
         }
     }
@@ -116,7 +115,7 @@ impl Waking {
         parts: &mut Parts<'_>,
         cx: &Context<'_>,
     ) -> Option<WatchChange> {
-        if parts.table.ending.is_empty() || cx.clock.now < self.round.1 {
+        if !has_endings(parts.table) || cx.clock.now < self.round.1 {
             return None;
         }
         self.round.1 = cx.clock.now + PAUSE;
@@ -126,69 +125,113 @@ impl Waking {
         if slots.len() > count {
             self.round.1 = cx.clock.now + PAUSE / 10;
         }
-        let (store, mut ended) = (&parts.reconciler.records.store, Vec::new());
-        for slot in slots.into_iter().take(count) {
-            let row = parts.scan.row(slot, store);
-            let Some((row, armed)) = row.as_ref().and_then(|row| Some((row, row.item.armed()?)))
-            else {
-                continue;
-            };
-            let closed_in = noted_block(slot, row, store)
-                .filter(|block| block.height > 0 && block.is_in(cx.chain));
-            let is_buried = closed_in
-                .is_some_and(|block| self.buried_at(block) <= cx.agreed_height)
-                && armed.lacks_parent(cx.pool, cx.chain);
-            let is_settled = |arming| {
-                parts.calls.is_settled(
-                    &fired(arming, armed, parts.table.index_of(slot, row)),
-                    parts.reconciler,
-                    cx,
-                )
-            };
-            if is_buried || armed.open().is_ok_and(is_settled) {
-                ended.push(Step::Remove(Name::Row { slot, serial: row.serial, is_buried }));
-            }
-        }
-        (!ended.is_empty()).then(|| WatchChange::of(ended))
+        let slots = slots.into_iter().take(count);
+        let mut ended = Vec::from_iter(slots.filter_map(|slot| self.end_of(slot, parts, cx)));
+        let excess = parts.table.tombstones.len().saturating_sub(MAX_TOMBSTONES);
+        let oldest = parts.table.tombstones_by_age.iter().take(excess.min(TRIMMED_PER_ROUND));
+        ended.extend(oldest.map(|&(serial, slot)| Step::End { slot, serial, ending: None }));
+        (!ended.is_empty()).then(|| WatchChange::of(Source::Node, ended))
     }
 
-    fn check(&mut self, slot: Slot, parts: &mut Parts<'_>, cx: &mut Context<'_>) {
-        let (store, chain) = (&mut parts.reconciler.records.store, cx.chain);
-        let Some(row) = parts.scan.row(slot, store) else { return };
-        let Some(armed) = row.item.armed() else { return };
-        let noted = noted_block(slot, &row, store);
-        let mut note = |block| {
-            let finding = Finding { serial: row.serial, block, spender: None };
-            (noted != Some(block))
-                .then(|| store.put_later(Key::Finding(slot).number(), finding.encode()));
-        };
-        if armed.lacks_parent(cx.pool, chain) {
-            if let Some(funding) = armed.funding.filter(|funding| is_spent(funding, chain)) {
-                let known =
-                    [noted, parts.scan.closings.get(&funding).copied()].into_iter().flatten();
-                let closed_in =
-                    known.into_iter().find(|block| block.height > 0 && block.is_in(chain));
-                let block = closed_in.unwrap_or_else(|| BlockId::at(cx.tip_height(), chain));
-                note(block);
-                match self.buried_at(block) {
-                    height if height <= cx.tip_height() => parts.table.ending.insert(slot),
-                    height => _ = self.alarms[0].insert((height, slot)),
-                }
+    fn end_of(&self, slot: Slot, parts: &mut Parts<'_>, cx: &Context<'_>) -> Option<Step> {
+        let Parts { table, scan, reconciler, .. } = parts;
+        let row = scan.row(slot, &reconciler.records.store)?;
+        let (armed, arming) = row.item.armed().and_then(|it| Some((it, it.open().ok()?)))?;
+        let is_buried = noted_block(slot, &row, &reconciler.records.store)
+            .filter(|block| block.height > 0 && block.is_in(cx.chain))
+            .is_some_and(|block| self.buried_at(block) <= cx.agreed_height)
+            && !arming.missing_parents(cx.pool, cx.chain).is_empty();
+        let fired = armed.fired(arming, row.stamp, table.index_of(slot, &row));
+        let ending = match fired.standing(reconciler, cx).ok()? {
+            _ if is_buried => Some(Ending::Buried),
+            Standing::Ended(ending) => Some(ending),
+            Standing::Settled => None,
+            // Its firing has failed, or a member has dropped its parked record for the log's earlier copy.
+            Standing::Needed if table.fired.contains(slot) => {
+                table.fired.remove(slot);
+                table.ending.remove(slot);
+                table.doubt(slot);
+                return None;
             }
-            return;
+            Standing::Needed | Standing::Saving => return None,
+        };
+        Some(Step::End { slot, serial: row.serial, ending })
+    }
+
+    fn check(
+        &mut self,
+        slot: Slot,
+        parts: &mut Parts<'_>,
+        cx: &mut Context<'_>,
+    ) -> Result<(), StorageError> {
+        let records = &parts.reconciler.records;
+        let Some(row) = read::<Row>(Key::Row(slot), &records.store)? else { return Ok(()) };
+        let Some(armed) = row.item.armed() else { return Ok(()) };
+        let is_awaiting = armed.lacks_awaited_parent(cx.pool, cx.chain);
+        // Nearly every row ends here, before its transactions are hashed.
+        if is_awaiting && row.item.subjects().all(|it| records.catalog.find(it).next().is_none()) {
+            self.follow_funding((slot, &row), parts, cx);
+            return Ok(());
         }
-        note(BlockId::at(0, chain));
-        let Ok(arming) = armed.open() else { return };
-        match arming.lock(cx.pool, chain) {
+        let Ok(arming) = armed.open() else { return Ok(()) };
+        if is_needless((slot, &row), parts.table, records)? {
+            return Ok(());
+        }
+        let mut fired = armed.fired(arming.clone(), row.stamp, parts.table.index_of(slot, &row));
+        let missing = arming.missing_parents(cx.pool, cx.chain);
+        let is_closed = !missing.is_empty() && self.follow_funding((slot, &row), parts, cx);
+        if !is_closed {
+            note((slot, &row), BlockId::at(0, cx.chain), &mut parts.reconciler.records.store);
+        }
+        // The index does not know a parent that was there at the arming, so no block would tell of its return.
+        let lock = match missing.is_empty() {
+            true => arming.lock(cx.chain),
+            false => Some(Lock::Height(cx.tip_height() + 1)),
+        };
+        match lock {
+            Some(_) if is_awaiting => {}
             Some(Lock::Height(height)) => _ = self.alarms[0].insert((height, slot)),
             Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
             None => {
-                let after = parts.table.index_of(slot, &row);
-                parts.calls.fire(fired(arming, armed, after), parts.reconciler, cx);
+                if armed.ladder.is_some() {
+                    fired.fuse.start = count_start((&arming, armed), cx.pool, cx.chain);
+                }
+                parts.calls.fire(fired, parts.reconciler, cx);
                 parts.table.ending.insert(slot);
                 parts.table.fired.insert(slot);
+                return Ok(());
             }
         }
+        let parents = missing.into_iter().map(Subject::Tx);
+        parts.table.listen(slot, parents.chain(arming.coins().map(Subject::Coin)));
+        if let Standing::Ended(_) = fired.standing(parts.reconciler, cx)? {
+            parts.table.ending.insert(slot);
+            self.round.1 = cx.clock.now;
+        }
+        Ok(())
+    }
+
+    /// Sees to the end of a row that lacks a parent, if its funding is spent. Returns whether that is.
+    fn follow_funding(
+        &mut self,
+        (slot, row): (Slot, &Row),
+        parts: &mut Parts<'_>,
+        cx: &Context<'_>,
+    ) -> bool {
+        let (store, chain) = (&mut parts.reconciler.records.store, cx.chain);
+        let funding = row.item.armed().and_then(|armed| armed.funding);
+        let Some(funding) = funding.filter(|funding| is_spent(funding, chain)) else {
+            return false;
+        };
+        let known = [noted_block(slot, row, store), parts.scan.closings.get(&funding).copied()];
+        let closed_in = known.into_iter().flatten().find(|it| it.height > 0 && it.is_in(chain));
+        let block = closed_in.unwrap_or_else(|| BlockId::at(cx.tip_height(), chain));
+        note((slot, row), block, store);
+        match self.buried_at(block) {
+            height if height <= cx.tip_height() => parts.table.ending.insert(slot),
+            height => _ = self.alarms[0].insert((height, slot)),
+        }
+        true
     }
 
     fn buried_at(&self, block: BlockId) -> u32 {
@@ -196,16 +239,16 @@ impl Waking {
     }
 }
 
-/// A ladder that was armed after its parent had come counts its blocks from the latest of its parents.
-fn fired(arming: Arming, armed: &Armed, after: u64) -> Fired {
-    let parents = if armed.awaited.is_empty() {
-        Vec::from_iter(arming.parents())
-    } else {
-        armed.awaited.clone()
-    };
-    let (children, blocks) = arming.ladder.unzip();
-    let deadline = blocks.map(|blocks| (parents, blocks));
-    Fired { txs: arming.txs, children: children.unwrap_or_default(), deadline, after }
+fn has_endings(table: &Table) -> bool {
+    !table.ending.is_empty() || table.tombstones.len() > MAX_TOMBSTONES
+}
+
+/// Gives an armed row its [`Finding`].
+fn note((slot, row): (Slot, &Row), block: BlockId, store: &mut Store) {
+    if noted_block(slot, row, store) != Some(block) {
+        let finding = Finding { serial: row.serial, block, spender: None };
+        store.put_later(Key::Finding(slot).number(), finding.encode());
+    }
 }
 
 fn noted_block(slot: Slot, row: &Row, store: &Store) -> Option<BlockId> {

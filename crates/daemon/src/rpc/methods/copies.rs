@@ -7,7 +7,8 @@ use std::str::FromStr;
 use ferro_chain::Txid;
 use ferro_node::{
     Ancestor, Armed, ArmedPage, ArmedQuery, Call, Ending, Import, Listed, Listing, Node, PackageId,
-    PackageState, Query, Reply, SavedReply, Snapshot, StorageError, WatchChange, WatchExport,
+    PackageState, Query, Reply, SavedReply, Snapshot, StorageError, Timestamp, WatchChange,
+    WatchExport,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -136,8 +137,8 @@ fn page_of_armed(args: &Args, options: Options, limit: usize) -> Result<Plan, Rp
     let query = ArmedQuery { funding: None, txid: options.txid, start, limit };
     Ok(read_armed(args, query, move |ArmedPage { records, next, total }| {
         let entries = records.iter().map(|(armed, stamp)| {
-            let record = (!options.brief).then(|| Hex(armed.export()));
-            Entry { stamp: stamp.0, record, ..Entry::armed(armed) }
+            let record = (!options.brief).then(|| Hex(armed.export(*stamp)));
+            Entry { record, ..Entry::armed(armed, *stamp) }
         });
         let next = next.map(|slot| format!("{slot:x}"));
         Page { packages: entries.collect(), next, total: total as u64, ..Page::default() }
@@ -351,13 +352,12 @@ impl Page {
     fn add_watches(&mut self, place: usize, export: WatchExport, is_brief: bool) {
         let WatchExport { outpoints, armed, bytes } = export;
         self.bytes += bytes.len();
-        let entry = armed.as_ref().map_or_else(
-            || {
-                let (id, outpoints) = (format!("{place:016x}"), Some(outpoints));
-                Entry { id, kind: "watches", state: "watched", outpoints, ..Entry::default() }
-            },
-            Entry::armed,
-        );
+        let rows = Entry { id: format!("{place:016x}"), ..Entry::default() };
+        let entry = match armed {
+            Some((armed, stamp)) => Entry::armed(&armed, stamp),
+            None if outpoints == 0 => Entry { kind: "removals", state: "abandoned", ..rows },
+            None => Entry { kind: "watches", state: "watched", outpoints: Some(outpoints), ..rows },
+        };
         self.packages.push(Entry { record: (!is_brief).then_some(Hex(bytes)), ..entry });
     }
 
@@ -383,8 +383,9 @@ impl Page {
 }
 
 impl Entry {
-    fn armed(armed: &Armed) -> Self {
+    fn armed(armed: &Armed, Timestamp(stamp): Timestamp) -> Self {
         Self {
+            stamp,
             id: format!("{:.16}", armed.id().to_string()),
             kind: if armed.ladder.is_some() { "ladder" } else { "package" },
             state: "armed",

@@ -69,6 +69,7 @@ impl Calls {
     fn follow_up(&mut self, added: Added, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         for (slot, record) in &added {
             self.review_parked_around(record, reconciler, cx);
+            reconciler.records.just_saved.push(record.clone());
             if record.after.is_none() {
                 reconciler.records.share_ancestors(*slot, record);
             }

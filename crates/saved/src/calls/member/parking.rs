@@ -328,10 +328,12 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
         let terms =
             |record: &Record| (record.kind(), record.deadline_height(), record.is_remainder);
-        let is_news = !is_late
-            && !survey.is_copy_later
-            && !record.is_remainder
-            && terms(record) != terms(&*records.get(copy)?);
+        let logged = records.get(copy)?;
+        let is_news = match record.fuse {
+            _ if record.is_remainder => false,
+            Some(_) => record.called_at() > logged.called_at(),
+            None => !is_late && !survey.is_copy_later && terms(record) != terms(&logged),
+        };
         return Ok(if is_news { Ruling::Adopt(survey) } else { Ruling::Known });
     }
     // A dearer record may have been abandoned by an entry that the call knew, and this member does not.

@@ -1,0 +1,61 @@
+//! What an armed ladder's deadline is counted from.
+
+use super::*;
+
+fn change() -> Tx {
+    spend(&[coin(1)], 500).build()
+}
+
+fn funded(fee_sat: u64) -> TxBuilder {
+    spend(&[Utxo::of(&cheat(), 0), Utxo::of(&change(), 0)], fee_sat)
+}
+
+#[test]
+fn an_unconfirmed_fee_coin_does_not_put_the_deadline_off() {
+    for (is_armed_first, has_funding) in [(false, false), (true, false), (false, true)] {
+        let (mut rig, funding) = (rig(), has_funding.then_some(coin(0).outpoint));
+        let arm = |rig: &mut Rig| rig.arm(Arming { funding, ..ladder(funded, 9) });
+        is_armed_first.then(|| arm(&mut rig));
+        rig.submit(&[&change()]).unwrap();
+        assert!(rig.relay(&[&cheat()]));
+        rig.mine(&[&cheat()]);
+        // The funding tells which parent is the cheat, however old that is.
+        (0..2).filter(|_| has_funding).for_each(|_| rig.mine(&[]));
+        (!is_armed_first).then(|| arm(&mut rig));
+        for block in [&[][..], &[], &[&change()]] {
+            rig.mine(block);
+            rig.restart();
+            assert_eq!(rig.deadline(), 10, "{is_armed_first} {has_funding}");
+        }
+    }
+}
+
+#[test]
+fn a_ladder_that_waits_for_its_lock_counts_from_the_end_of_that() {
+    let locks: [fn(u64) -> TxBuilder; 2] =
+        [|fee_sat| justice(fee_sat).lock_time(14), |fee_sat| justice(fee_sat).sequence(14)];
+    // A missing parent's count stands unless it would end before the lock does.
+    for (is_armed_first, blocks, deadline) in
+        [(false, 5, 19), (false, 15, 29), (true, 5, 19), (true, 30, 31)]
+    {
+        for locked in locks {
+            let mut rig = rig();
+            is_armed_first.then(|| rig.arm(ladder(locked, blocks)));
+            assert!(rig.relay(&[&cheat()]));
+            rig.mine(&[&cheat()]);
+            (0..10).for_each(|_| rig.mine(&[]));
+            (!is_armed_first).then(|| rig.arm(ladder(locked, blocks)));
+            (0..3).for_each(|_| rig.mine(&[]));
+            assert_eq!(rig.deadline(), deadline, "{is_armed_first} {blocks}");
+        }
+    }
+}
+
+#[test]
+fn a_lock_that_had_ended_gives_a_late_justice_no_more_time() {
+    let mut rig = rig();
+    rig.mine(&[&cheat()]);
+    (0..4).for_each(|_| rig.mine(&[]));
+    rig.arm(ladder(|fee_sat| justice(fee_sat).lock_time(5), 9));
+    assert_eq!(rig.deadline(), 10);
+}

@@ -1,0 +1,77 @@
+//! Disks that lose rows, and bring them back.
+
+use super::*;
+use crate::SALVAGE_MARK;
+
+type Values = BTreeMap<u64, Vec<u8>>;
+
+impl Rig {
+    /// Starts on what a salvage makes of these files, oldest first, if it believes no deletion.
+    fn salvage(&mut self, files: &[&Values]) {
+        let values = files.iter().flat_map(|file| Values::clone(file));
+        self.disk = Arc::new(values.chain([SALVAGE_MARK]).collect());
+        self.restart();
+        self.settle();
+    }
+
+    fn guard(&mut self, channel: u32) {
+        let (funding, cheat) = (coin(channel).outpoint, spend(&[coin(channel)], 500).build());
+        self.change(WatchChange::watch(vec![funding]));
+        let justice = spend(&[Utxo::of(&cheat, 0)], 900).build();
+        self.arm(Arming { funding: Some(funding), ..package(&justice) });
+    }
+}
+
+#[test]
+fn new_rows_do_not_take_the_keys_of_unread_files() {
+    let (mut rig, mut unread) = (rig(), Vec::new());
+    for channel in 0..3 {
+        let mut read = rig.disk.records();
+        // The wallet also asks again for what the node seems to have lost.
+        [channel, 9].into_iter().for_each(|channel| rig.guard(channel));
+        let mut file = rig.disk.records();
+        file.retain(|key, bytes| read.get(key) != Some(bytes));
+        read.retain(|key, _| !file.contains_key(key));
+        unread.push(file);
+        rig.salvage(&[&read]);
+    }
+    let last = rig.disk.records();
+    rig.salvage(&Vec::from_iter(unread.iter().chain([&last])));
+    assert_eq!(rig.rows(), (4, 4));
+}
+
+#[test]
+fn a_salvage_revives_no_row_that_was_removed() {
+    let mut rig = rig();
+    (0..2).for_each(|channel| rig.guard(channel));
+    let old = rig.disk.records();
+    rig.change(disarm());
+    rig.salvage(&[&old, &rig.disk.records()]);
+    assert_eq!(rig.rows(), (2, 1));
+    rig.change(unwatch());
+    rig.salvage(&[&old, &rig.disk.records()]);
+    rig.restart();
+    assert_eq!(rig.rows(), (1, 1));
+}
+
+#[test]
+fn a_member_s_old_disk_is_not_handed_over_again() {
+    for other_removals in [0, 40] {
+        let (mut tower, mut leader) = (rig(), Rig::leader());
+        (0..2).for_each(|channel| tower.guard(channel));
+        let old = tower.disk.records();
+        let mut join = |leader: &mut Rig| {
+            tower.disk = Arc::new(old.clone().into_iter().collect());
+            tower.join_new_group();
+            leader.adopt_from(&mut tower);
+            [leader.rows(), tower.rows()]
+        };
+        assert_eq!(join(&mut leader), [(2, 2); 2]);
+        leader.change(disarm());
+        leader.change(unwatch());
+        // The group may have forgotten those tombstones.
+        let others = (0..other_removals).map(|number| coin(100 + number).outpoint);
+        leader.change(WatchChange::unwatch(others.collect()));
+        assert_eq!(join(&mut leader), [(1, 1); 2]);
+    }
+}
