@@ -1,15 +1,11 @@
 # zeroed-salt-empties-every-history
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer
 - **Found by:** the independent test of the interfaces
 - **Cases:** `index_with_a_zeroed_salt_gives_no_empty_history`
-- **Tests:** none
-
-## Known issue
-
-If a disk zeroes the file `salt-1` in an Electrum index, the server leaves every earlier confirmed transaction out of its histories, with no error.
+- **Tests:** `index_with_a_zeroed_salt_gives_no_empty_history`
 
 ## Conditions
 
@@ -18,3 +14,11 @@ The promises are that a history is whole or an error, and that a damaged index i
 ## Cause
 
 `open_at` in `crates/electrum/src/index/store.rs` checks only that the file's two copies of the salt agree. They lie in one sector, and zeros agree. Nothing ties the salt to the rows that were written with it.
+
+## Fix
+
+A start looks up the first transaction of the first and last blocks by their salted tags. Any salt but the one that wrote them fails that, and the index is built again.
+
+## Cost
+
+A start reads the tags of two blocks. The format is the same.

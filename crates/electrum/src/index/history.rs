@@ -1,5 +1,7 @@
 //! A script's history, and the digest of it that subscribers get.
 
+use std::collections::HashSet;
+
 use std::io::Write;
 
 use bitcoin::Txid;
@@ -60,6 +62,11 @@ impl Index {
         });
         drop(view);
         let confirmed = at_hand.unwrap_or_else(|| self.stored_after(&chain, base, script, room))?;
+        // A saved transaction from outside the pool can be listed until the node has read its block.
+        if !pooled.is_empty() {
+            let txids: HashSet<_> = confirmed.iter().map(|item| item.tx_hash).collect();
+            pooled.retain(|item| !txids.contains(&item.tx_hash));
+        }
         // The order that version 1.6 fixes: that of the txids as they are written.
         pooled.sort_unstable_by(|a, b| {
             let [left, right] = [a, b].map(|item| item.tx_hash.as_byte_array().iter().rev());

@@ -52,10 +52,10 @@ pub enum StoreError {
 
 impl From<fjall::Error> for StoreError {
     fn from(error: fjall::Error) -> Self {
-        use io::ErrorKind::{AlreadyExists, InvalidData, NotFound, UnexpectedEof};
+        use io::ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
         match error {
             fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
-                if ![AlreadyExists, InvalidData, NotFound, UnexpectedEof]
+                if ![AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof]
                     .contains(&error.kind()) =>
             {
                 Self::Io(error)
@@ -107,7 +107,6 @@ impl Store {
     }
 
     fn open_at(path: &Path, lock: File) -> Result<Self, StoreError> {
-        // A wrong salt would make every history empty, so it is kept twice.
         let salts = fs::read(path.join(SALT_FILE)).map_err(fjall::Error::Io)?;
         let salt = match salts.as_chunks() {
             ([salt, copy], []) if salt == copy => Salt(*salt),
@@ -116,8 +115,16 @@ impl Store {
         let (_database, [rows, chores]) = open_database(path)?;
         let (path, tidied_bytes) = (path.to_owned(), AtomicU64::new(0));
         let store = Self { rows, chores, tidied_bytes, _database, salt, path, _lock: lock };
-        store.chain()?.tip().map(|tip| store.header(tip)).transpose()?;
+        let chain = store.chain()?;
+        [chain.serial_at(0), chain.tip()].into_iter().flatten().try_for_each(|block| store.check(block))?;
         Ok(store)
+    }
+
+    /// Makes sure that a block was written with this salt. Any other would make every history empty.
+    fn check(&self, block: Serial) -> Result<(), StoreError> {
+        self.header(block)?;
+        let first = self.txids(block, [0].into_iter())?[0];
+        self.position(block, first)?.map(drop).ok_or_else(|| damaged("the salt"))
     }
 
     /// Has the next [`open`](Self::open) start afresh.
