@@ -1,15 +1,11 @@
 # child-overtakes-its-parent-in-a-batch
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of connectors
 - **Cases:** `a_broadcast_does_not_overtake_an_earlier_broadcast`
-- **Tests:** none
-
-## Known issue
-
-Both are refused.
+- **Tests:** `a_broadcast_does_not_overtake_an_earlier_broadcast`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ Both are refused.
 ## Cause
 
 A line of broadcasts alone runs at once, while a mixed line is queued (`crates/electrum/src/connection.rs:134`). Lines are those of 5c6418f6.
+
+## Fix
+
+The loop that reads lines carries out every broadcast, in order. A mixed batch is queued with those outcomes filled in.
+
+## Cost
+
+A read can show a broadcast that follows it in the same batch.

@@ -1,15 +1,11 @@
 # electrum-retries-a-parent-for-four-seconds
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of connectors
 - **Cases:** `closes_sent_singly_reach_the_builder_in_time_without_a_majority`
-- **Tests:** none
-
-## Known issue
-
-Without a majority, four closes take 19 s.
+- **Tests:** `closes_sent_singly_reach_the_builder_in_time_without_a_majority`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ Without a majority, four closes take 19 s.
 ## Cause
 
 The gateway answers a parent with -28 and `data.refusal`, so that the child can follow. The server takes every -28 for a node that is down, and repeats the call for 4 s (`crates/electrum/src/methods/broadcast.rs:73`). It reads no more of the connection meanwhile. Lines are those of 5c6418f6.
+
+## Fix
+
+A -28 that has a refusal is a verdict, and is passed on at once. Broadcasts that arrive together share the four seconds.
+
+## Cost
+
+None.

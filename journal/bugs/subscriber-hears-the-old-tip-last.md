@@ -1,15 +1,11 @@
 # subscriber-hears-the-old-tip-last
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** the independent test of connectors
 - **Cases:** `a_subscriber_is_told_the_newest_tip_last`
-- **Tests:** none
-
-## Known issue
-
-Until the next block.
+- **Tests:** `a_subscriber_is_told_the_newest_tip_last`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ Until the next block.
 ## Cause
 
 `after_tip` always puts the notification first (`crates/electrum/src/connection.rs:196`). Lines are those of 5c6418f6.
+
+## Fix
+
+If a reply has a subscription's tip and the tip has moved since, the notification comes after it as well as before.
+
+## Cost
+
+Such a client hears of one block twice.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_rpc::envelope::{Body, Replies};
-use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::error::Code;
 use ferro_rpc::text::Budget;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -38,8 +38,13 @@ const OVERHEAD_BYTES: usize = 256;
 
 /// The calls of one line, and the reply that they have so far.
 struct Request {
-    calls: Vec<Result<Call, RpcError>>,
+    calls: Vec<Step>,
     replies: Replies,
+}
+
+enum Step {
+    Due(Call),
+    Done(Outcome),
 }
 
 /// A queue that is bounded in bytes, which count against its client.
@@ -105,7 +110,16 @@ async fn read_requests(
     out: &Queue<Vec<u8>>,
 ) -> io::Result<()> {
     let mut input = BufReader::with_capacity(READ_BYTES, input);
+    let mut gathered = Vec::new();
     loop {
+        // The broadcasts of lines that have come together go to the node together.
+        let has_broadcast = gathered
+            .last_mut()
+            .is_some_and(|(last, ..): &mut Gathered| last.broadcasts().next().is_some());
+        if !has_broadcast || !input.buffer().contains(&b'\n') {
+            let is_last = input.buffer().is_empty();
+            pass_on(caller, std::mem::take(&mut gathered), is_last, &requests, out).await;
+        }
         let (mut line, mut charge) = (Vec::new(), caller.client.charge(0));
         while !line.ends_with(b"\n") {
             if (&mut input).take(READ_BYTES as u64).read_until(b'\n', &mut line).await? == 0 {
@@ -126,19 +140,48 @@ async fn read_requests(
             continue;
         }
         caller.client.note_request();
-        let (bytes, mut request) = match line.len() {
+        let (bytes, request) = match line.len() {
             ..=SHORT_LINE_BYTES => (line.len(), decode(&line)),
             bytes => (bytes, caller.in_lane(Lane::Decode, move |_| decode(&line)).await),
         };
         let bytes = bytes + (4 + request.calls.len()) * OVERHEAD_BYTES;
-        if request.calls.iter().all(|call| call.as_ref().is_ok_and(Call::is_broadcast)) {
-            charge.set(bytes);
-            for call in std::mem::take(&mut request.calls).into_iter().flatten() {
-                request.answer(methods::broadcast(caller, &call).await);
+        charge.set(bytes);
+        gathered.push((request, bytes, charge));
+    }
+}
+
+/// A request, and its bytes.
+type Gathered = (Request, usize, Charge);
+
+/// Carries out the broadcasts among `gathered`, and queues the requests that have other calls too.
+async fn pass_on(
+    caller: &Caller,
+    mut gathered: Vec<Gathered>,
+    is_last: bool,
+    requests: &Queue<Request>,
+    out: &Queue<Vec<u8>>,
+) {
+    let overtakes =
+        |(request, ..): &mut Gathered| request.broadcasts().count() == request.calls.len();
+    let overtaking = Vec::from_iter(gathered.iter_mut().map(overtakes));
+    let steps = Vec::from_iter(gathered.iter_mut().flat_map(|(request, ..)| request.broadcasts()));
+    let before = *caller.last_broadcast.lock();
+    let outcomes =
+        methods::broadcast(caller, steps.iter().filter_map(|step| step.call()).collect()).await;
+    steps.into_iter().zip(outcomes).for_each(|(step, outcome)| *step = Step::Done(outcome));
+    if is_last && *caller.last_broadcast.lock() != before {
+        methods::await_index(caller).await;
+    }
+    for ((mut request, bytes, charge), overtakes) in gathered.into_iter().zip(overtaking) {
+        drop(charge);
+        if overtakes {
+            for step in std::mem::take(&mut request.calls) {
+                if let Step::Done(outcome) = step {
+                    request.answer(outcome);
+                }
             }
             out.send(request.finish()).await;
         } else {
-            drop(charge);
             requests.push(request, bytes).await;
         }
         caller.client.give_way(Lane::Next).await;
@@ -150,17 +193,29 @@ fn decode(line: &[u8]) -> Request {
     if calls.len() > MAX_BATCH_CALLS {
         return refused(format!("A batch holds at most {MAX_BATCH_CALLS} calls"));
     }
-    let owned = calls.into_iter().map(|(envelope, call)| (envelope, call.map(Call::from)));
+    let owned = calls.into_iter().map(|(envelope, call)| {
+        (envelope, call.map_or_else(|error| Step::Done(Err(error)), |call| Step::Due(call.into())))
+    });
     let (envelopes, calls) = owned.unzip();
     Request { calls, replies: Replies::new(is_batch, envelopes, &Budget::default()) }
 }
 
 /// A request that has no id, and fails for this reason.
 fn refused(why: String) -> Request {
-    Request { calls: vec![Err(Code::InvalidRequest.because(why))], ..decode(b"") }
+    Request { calls: vec![Step::Done(Err(Code::InvalidRequest.because(why)))], ..decode(b"") }
+}
+
+impl Step {
+    fn call(&self) -> Option<&Call> {
+        if let Self::Due(call) = self { Some(call) } else { None }
+    }
 }
 
 impl Request {
+    fn broadcasts(&mut self) -> impl Iterator<Item = &mut Step> {
+        self.calls.iter_mut().filter(|step| step.call().is_some_and(Call::is_broadcast))
+    }
+
     fn answer(&mut self, outcome: Outcome) {
         self.replies.push(|json| {
             json.write_all(outcome?.get().as_bytes())
@@ -201,11 +256,11 @@ async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<u8> {
     let (mut bytes, mut charge) = (0, session.caller.client.charge(0));
     for (count, call) in (1..).zip(std::mem::take(&mut request.calls)) {
         let outcome = match call {
+            Step::Done(outcome) => outcome,
             _ if bytes > QUEUE_BYTES => {
                 Err(Code::Misc.because("Not run: the batch's reply is already too large"))
             }
-            Ok(call) => methods::answer(session, &call).await,
-            Err(error) => Err(error),
+            Step::Due(call) => methods::answer(session, &call).await,
         };
         bytes += outcome.as_ref().map_or(OVERHEAD_BYTES, |json| json.get().len());
         charge.set(bytes);

@@ -22,15 +22,17 @@ pub fn show_tip(tip: Tip) -> Value {
 
 impl Session<'_> {
     /// Puts before `text` that the tip has moved, if it has and the client follows it. A wallet must
-    /// know of a block before it hears of anything that is in it.
+    /// know of a block before it hears of anything that is in it. If `text` names an older tip, the
+    /// news follows it too.
     pub fn after_tip(&mut self, text: Vec<u8>) -> Vec<u8> {
+        let is_in_text = std::mem::take(&mut self.is_tip_in_reply);
         let moved =
             self.tip.and_then(|told| self.caller.server.freshness.tip().filter(|tip| *tip != told));
         let Some(tip) = moved else { return text };
         self.tip = moved;
         let mut out = Vec::new();
         notify(&mut out, "blockchain.headers.subscribe", [show_tip(tip)]);
-        [out, text].concat()
+        [&out[..], &text, if is_in_text { &out } else { &[] }].concat()
     }
 
     /// The notifications for the scripts that really have changed. The protocol has no way to say that

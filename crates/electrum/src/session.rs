@@ -38,6 +38,8 @@ pub struct Session<'a> {
     pub is_ending: bool,
     /// The last tip that it was told of, if it follows the tip.
     pub tip: Option<Tip>,
+    /// Whether that tip is in the reply that is being put together.
+    pub is_tip_in_reply: bool,
     pub scripts: HashMap<ScriptKey, Followed>,
     pub inbox: Arc<Inbox>,
 }
@@ -52,7 +54,15 @@ pub struct Followed {
 impl<'a> Session<'a> {
     pub fn new(caller: &'a Caller) -> Self {
         let (scripts, inbox) = (HashMap::new(), Inbox::new(caller.client.id));
-        Self { caller, version: None, is_ending: false, tip: None, scripts, inbox }
+        Self {
+            caller,
+            version: None,
+            is_ending: false,
+            tip: None,
+            is_tip_in_reply: false,
+            scripts,
+            inbox,
+        }
     }
 }
 

@@ -116,7 +116,10 @@ impl Store {
         let (path, tidied_bytes) = (path.to_owned(), AtomicU64::new(0));
         let store = Self { rows, chores, tidied_bytes, _database, salt, path, _lock: lock };
         let chain = store.chain()?;
-        [chain.serial_at(0), chain.tip()].into_iter().flatten().try_for_each(|block| store.check(block))?;
+        [chain.serial_at(0), chain.tip()]
+            .into_iter()
+            .flatten()
+            .try_for_each(|block| store.check(block))?;
         Ok(store)
     }
 

@@ -11,17 +11,20 @@ mod transactions;
 
 use ferro_rpc::error::Code;
 
-pub use self::broadcast::broadcast;
+pub use self::broadcast::{await_index, broadcast};
 use self::call::json;
 pub use self::call::{Call, Outcome};
 use crate::session::Session;
 
+/// Answers any call but a [`broadcast()`].
 pub async fn answer(session: &mut Session<'_>, call: &Call) -> Outcome {
     let caller = session.caller;
     match call.method.as_str() {
         "blockchain.block.header" => headers::header(caller, call).await,
         "blockchain.block.headers" => headers::headers(session, call).await,
-        "blockchain.headers.subscribe" => headers::subscribe(session).await,
+        "blockchain.headers.subscribe" => {
+            headers::subscribe(session).await.inspect(|_| session.is_tip_in_reply = true)
+        }
         "blockchain.scripthash.get_history" => scripts::history(caller, call).await,
         "blockchain.scripthash.get_mempool" => scripts::pooled(caller, call).await,
         "blockchain.scripthash.subscribe" => scripts::subscribe(session, call).await,
@@ -42,7 +45,6 @@ pub async fn answer(session: &mut Session<'_>, call: &Call) -> Outcome {
         "server.peers.subscribe" => json([(); 0]),
         "server.add_peer" => json(false),
         "server.ping" => json(()),
-        _ if call.is_broadcast() => broadcast(caller, call).await,
         unknown => Err(Code::MethodNotFound.because(format!("Method not found: {unknown:.80}"))),
     }
 }
