@@ -13,6 +13,7 @@ use super::ancestors::{missing_from, parents};
 use super::chain_status::Outlook;
 use super::record::{Record, Rung, Terms};
 use super::supersede::Spends;
+use crate::StorageError;
 
 /// The transactions of one record that go on.
 #[derive(Debug)]
@@ -41,8 +42,8 @@ impl Survivors {
     pub(super) fn of_conflict(
         record: &Record,
         outlook: &Outlook,
-        mut is_left: impl FnMut(&Tx) -> bool,
-    ) -> Self {
+        is_left: impl Fn(Txid) -> Result<bool, StorageError>,
+    ) -> Result<Self, StorageError> {
         // Every rung has all the members.
         let rung = &outlook.rungs[0];
         let mut valid = Vec::from_iter(rung.unconfirmed.iter().chain(&rung.withheld));
@@ -59,12 +60,11 @@ impl Survivors {
             }
             lost.extend(newly_lost);
         }
-        let survives = |tx: &&Tx| !lost.is_empty() && valid.contains(tx) && is_left(tx);
-        Self {
-            members: record.members.iter().filter(survives).cloned().collect(),
-            rungs: Vec::new(),
-            beaten: record.beaten.iter().copied().collect(),
+        let mut members = Vec::new();
+        for tx in record.members.iter().filter(|tx| !lost.is_empty() && valid.contains(tx)) {
+            members.extend(is_left(tx.txid())?.then(|| tx.clone()));
         }
+        Ok(Self { members, rungs: Vec::new(), beaten: record.beaten.iter().copied().collect() })
     }
 
     pub(super) fn is_empty(&self) -> bool {

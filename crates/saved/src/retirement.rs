@@ -1,6 +1,7 @@
 //! How records end: a later call retires one, and blocks bury it.
 
 use ferro_chain::ChainView;
+use ferro_pool::blockers::Subject;
 
 use super::catalog::{Entry, RecordSlot, State, Told};
 use super::event::{Ending, EventKind};
@@ -18,6 +19,13 @@ impl Reconciler {
         }
         if let Ok(record) = self.records.get(slot) {
             self.emit(slot, &record, EventKind::Ended(ending));
+            if is_abandonment {
+                // No entry names those. If they cannot be read now, their next review drops them.
+                for part in self.records.parked_remainders_of(slot, &record).unwrap_or_default() {
+                    self.end(part, self.records.get(part).ok().as_deref(), ending);
+                }
+                self.wake_holders(&record, Entry::is_conflicted);
+            }
         }
         self.records.catalog.update(slot, |entry| {
             entry.is_abandoned |= is_abandonment;
@@ -29,9 +37,14 @@ impl Reconciler {
     }
 
     /// Ends a record that blocks have buried, and returns whether it has. In a group that takes an entry, unless
-    /// the record is never offered or is not in the log.
+    /// the record is never offered or is not in the log. Its remainders must be in the log first.
     pub(super) fn bury(&mut self, slot: RecordSlot, record: Option<&Record>) -> bool {
         let entry = &self.records.catalog[slot];
+        let parked = record.filter(|_| entry.is_conflicted());
+        let parked = parked.map(|record| self.records.parked_remainders_of(slot, record));
+        if parked.is_some_and(|parked| !parked.is_ok_and(|parked| parked.is_empty())) {
+            return false;
+        }
         if entry.serial.is_logged() && entry.is_wanted() {
             self.log_requests.buried.insert(entry.serial);
             return false;
@@ -49,11 +62,24 @@ impl Reconciler {
     }
 
     pub(super) fn forget(&mut self, slot: RecordSlot, record: Option<&Record>) {
+        if let Some(record) = record.filter(|_| self.records.catalog[slot].is_in_doubt) {
+            self.wake_holders(record, Entry::is_conflicted);
+        }
         self.log_requests.buried.remove(&self.records.catalog[slot].serial);
         self.work_queue.remove(self.records.catalog.rank(slot));
         self.work_queue.unmark_bulky(slot, &self.records.catalog);
         self.ladders.remove(slot);
         self.records.remove(slot, record);
+    }
+
+    /// Makes some of the records due that have a member of one which is ending. A conflicted one may have left
+    /// that member to it.
+    fn wake_holders(&mut self, ending: &Record, picks: impl Fn(&Entry) -> bool) {
+        let catalog = &self.records.catalog;
+        let holders = ending.names().flat_map(|txid| catalog.find(Subject::Tx(txid)));
+        let picked =
+            Vec::from_iter(holders.filter(|(_, entry)| picks(entry)).map(|(slot, _)| slot));
+        picked.into_iter().for_each(|slot| self.make_due(slot));
     }
 
     /// Stops a loop of bumps from filling the disk with superseded records.

@@ -11,7 +11,7 @@ pub struct SavedSettings {
     pub keep_blocks: u32,
     /// The most disk that open records may take. The last quarter is for packages and ladders.
     pub quota_bytes: u64,
-    /// The most disk that strangers' records may take, beside that.
+    /// The most disk that strangers' open records may take, beside that.
     pub stranger_quota_bytes: u64,
     /// The most outpoints that wallets may watch.
     pub max_watched: u32,
@@ -31,6 +31,11 @@ pub struct SavedSettings {
 }
 
 impl SavedSettings {
+    /// What strangers' settled and ended records may take.
+    pub(super) fn stranger_closed_bytes(&self) -> u64 {
+        self.stranger_quota_bytes.saturating_mul(2)
+    }
+
     /// What abandonments, and the records that calls have ended, may take.
     pub(super) fn ended_quota_bytes(&self) -> u64 {
         self.quota_bytes.saturating_mul(2).max(if cfg!(test) { 8 << 10 } else { 64 << 20 })

@@ -7,6 +7,7 @@ use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 use ferro_relay::connected_parts;
 
+use super::ancestors::parents;
 use super::catalog::{Entry, State, Told};
 use super::chain_status::RungOutlook;
 use super::record::{Record, RecordKind};
@@ -42,7 +43,34 @@ pub(super) fn paying_siblings(
             siblings.extend(outlook.unconfirmed.into_iter().filter(|tx| known.insert(tx.txid())));
         }
     }
-    Ok(siblings)
+    Ok(without_conflicts(family, siblings))
+}
+
+/// Takes out of `others` the siblings that double-spend `txs` or a later sibling, and their descendants.
+/// Such a one pays for nothing. The ancestors of `txs` all stay.
+pub(super) fn without_conflicts(txs: &[Tx], mut others: Vec<Tx>) -> Vec<Tx> {
+    if others.is_empty() {
+        return others;
+    }
+    let (mut siblings, mut needed) = (Vec::from_iter(&others), Vec::from_iter(txs));
+    let mut spent = BTreeSet::new();
+    while let Some(tx) = needed.pop() {
+        spent.extend(tx.outpoints());
+        let parents = BTreeSet::from_iter(parents(tx));
+        needed.extend(siblings.extract_if(.., |other| parents.contains(&other.txid())));
+    }
+    let mut lost = Vec::new();
+    for sibling in siblings.into_iter().rev() {
+        match sibling.outpoints().any(|coin| spent.contains(&coin)) {
+            true => lost.push(sibling.txid()),
+            false => spent.extend(sibling.outpoints()),
+        }
+    }
+    while let Some(txid) = lost.pop() {
+        let is_lost = |tx: &mut Tx| tx.txid() == txid || parents(tx).any(|parent| parent == txid);
+        lost.extend(others.extract_if(.., is_lost).map(|tx| tx.txid()));
+    }
+    others
 }
 
 /// Those that pay for what a ladder's rungs spend from. If they cannot be read, the rungs pay alone.
@@ -56,7 +84,7 @@ pub(super) fn of_ladder(
     let out = Vec::from_iter(shared.filter(|tx| !pool.contains(&tx.txid())).cloned());
     let mut siblings = paying_siblings(records, &out, pool, chain).unwrap_or_default();
     siblings.retain(|tx| ladder.find(&tx.txid()).is_none());
-    siblings
+    without_conflicts(&Vec::from_iter(ladder.submitted_txs().cloned()), siblings)
 }
 
 /// Those of `others` that spends join to `txs`. A package with any other would not be connected.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::draft::{PendingRecord, Then, first_rung, imported_progress};
+use super::draft::{Admission, PendingRecord, Then, first_rung, imported_progress};
 use super::effects::Save;
 use super::relations::Handle;
 use super::request::{ImportOutcome, LadderVerdict};
+use super::unpooled;
 use crate::Reply;
 use crate::catalog::{Entry, RecordSlot};
 use crate::context::Context;
@@ -27,12 +28,12 @@ pub(super) fn revise_record_state(
     reconciler: &Reconciler,
     cx: &mut Context<'_>,
 ) -> bool {
-    let Then::Climb(ladder, ancestors) = &draft.then else { return false };
+    let Then::Climb(ladder, ancestors, least) = &draft.then else { return false };
     let mut record_state = RecordState {
         progress: progress_before(draft.repeated(reconciler), reconciler),
         ..draft.record_state
     };
-    first_rung(&draft.body.record, &mut record_state, ladder, ancestors, cx);
+    first_rung(&draft.body.record, &mut record_state, (ladder, *least), ancestors, cx);
     // The rest comes with the builders' answers, and can follow in the background.
     let place =
         |RecordState { progress: it, .. }: RecordState| (it.shown, it.least, it.counted_height);
@@ -61,8 +62,8 @@ pub(super) fn admit(
     let repeated = draft.repeated(reconciler);
     let PendingRecord { body, record_state, then, .. } = draft;
     match then {
-        Then::Admit(client_package) => {
-            let verdict = cx.submit_package(client_package).map(|bid| bid.accepted);
+        Then::Admit(Admission { package: client_package, .. }) => {
+            let verdict = unpooled::submit(client_package, reconciler, cx).map(|bid| bid.accepted);
             if verdict
                 .as_ref()
                 .ok()
@@ -72,10 +73,10 @@ pub(super) fn admit(
             }
             Ok(Reply::Judged(verdict))
         }
-        Then::Climb(ladder, ancestors) => {
+        Then::Climb(ladder, ancestors, least) => {
             record_state.progress = progress_before(repeated, reconciler);
             let (rung, client_package) =
-                first_rung(&body.record, record_state, ladder, ancestors, cx);
+                first_rung(&body.record, record_state, (ladder, *least), ancestors, cx);
             let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
             let verdict = cx.submit_package(&client_package).map_err(|refusal| reply(Err(refusal)));
             Ok(reply(Ok(verdict?.accepted)))

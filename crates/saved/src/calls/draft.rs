@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ferro_chain::{Tx, Txid};
 use ferro_pool::MemberOutcome;
+use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
 
 use super::horizon::Horizon;
@@ -11,7 +12,9 @@ use super::pairing::Paired;
 use super::relations::Relations;
 use super::request::{AbandonError, LadderSubmission, LadderVerdict, Request, Submission};
 use super::stop::Stop;
-use super::unpooled::offer_rivals;
+use super::strangers;
+use super::unpooled::{self, Passed};
+use super::witnesses::keep_lighter;
 use crate::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::catalog::{RecordSlot, State};
 use crate::chain_status::{ChainStatus, Outlook, RungOutlook};
@@ -24,7 +27,7 @@ use crate::ladder::vetting::{BadLadder, vet, vet_confirmed};
 use crate::limits;
 use crate::reconciler::{Reconciler, at_least_made};
 use crate::record::{Record, RecordKind, Rung, Submitter, Terms};
-use crate::siblings::joined_to;
+use crate::siblings::{joined_to, without_conflicts};
 use crate::status::{kept_out, latest};
 use crate::{Reply, StorageError};
 
@@ -49,15 +52,23 @@ pub(super) struct PendingRecord {
 /// The rest of a call.
 #[derive(Debug)]
 pub(super) enum Then {
-    Admit(ClientPackage),
-    /// Admit the rung to start on, with these ancestors that the pool lacks.
-    Climb(LadderSubmission, Vec<Tx>),
+    Admit(Admission),
+    /// Admit the rung to start on, with these ancestors that the pool lacks. It is no lower than the last field.
+    Climb(LadderSubmission, Vec<Tx>, usize),
     Abandon,
     Import {
         is_settled: bool,
         /// What goes on of it, if a later record supersedes it.
         parts: Vec<Body>,
     },
+}
+
+/// A package that has passed its dry run.
+#[derive(Debug)]
+pub(super) struct Admission {
+    pub package: ClientPackage,
+    /// What it pays beyond all that it replaces.
+    pub gain_sat: u64,
 }
 
 impl PendingRecord {
@@ -69,10 +80,10 @@ impl PendingRecord {
     /// The transactions whose signatures the pool may ask for when it admits the package.
     pub fn unverified(&self) -> Vec<Tx> {
         match &self.then {
-            Then::Admit(package) if !package.is_verified => {
+            Then::Admit(Admission { package, .. }) if !package.is_verified => {
                 [&*package.txs, &package.ancestors].concat()
             }
-            Then::Climb(ladder, ancestors) => {
+            Then::Climb(ladder, ancestors, _) => {
                 [&*ladder.parents, &ladder.children, ancestors].concat()
             }
             _ => Vec::new(),
@@ -87,7 +98,6 @@ impl PendingRecord {
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         let origin = Origin { submitter, horizon };
-        let outbid = offer_rivals(&request, submitter, reconciler, cx)?;
         let mut draft = match request {
             Request::Submit(submission) => {
                 Self::package(submission, is_lone, origin, reconciler, cx)
@@ -96,19 +106,14 @@ impl PendingRecord {
             Request::Abandon(txid) => Self::abandonment(txid, origin, reconciler, cx),
             Request::Import(_) => unreachable!("an import is not judged"),
         }?;
-        if let Some(refusal) = outbid.filter(|_| draft.repeated(reconciler).is_none()) {
-            let (record, verdict) = (&draft.body.record, Err(refusal));
-            if Outlook::of(record, cx.pool, cx.chain).chain_status() == ChainStatus::Open {
-                return Err(Stop::from(match record.rungs().len().checked_sub(1) {
-                    Some(rung) => Reply::Ladder(Ok(LadderVerdict { rung, verdict })),
-                    None => Reply::Judged(verdict),
-                }));
-            }
-        }
         if let Some(old) =
             draft.relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog))
         {
-            keep_ancestors(&mut draft.body, &reconciler.records.read(old)?);
+            let old = reconciler.records.read(old)?;
+            keep_ancestors(&mut draft.body, &old);
+            if keep_lighter(&mut draft.body.record, &old.record, cx) {
+                draft.body.record.priority = draft.body.record.priority.max(old.record.priority);
+            }
         }
         Ok(draft)
     }
@@ -123,12 +128,11 @@ impl PendingRecord {
         let ancestors = ancestors_kept_out(&txs, reconciler, cx)?;
         let mut client_package =
             ClientPackage { is_lone, ..ClientPackage::new(txs, ancestors, max_feerate) };
-        let accepted = cx
-            .test_package(&client_package)
-            .map_err(|refusal| Reply::Judged(Err(refusal)))?
-            .accepted;
-        if client_package.fails_as_confirmed(&accepted) {
-            return Err(Reply::Judged(Ok(accepted)).into());
+        let Passed { verdict, gain_sat } = unpooled::test(&client_package, reconciler, cx)?
+            .map_err(|refusal| Reply::Judged(Err(refusal)))?;
+        let accepted = &verdict.accepted;
+        if client_package.fails_as_confirmed(accepted) {
+            return Err(Reply::Judged(Ok(verdict.accepted)).into());
         }
         let mut is_verified = true;
         let members = client_package.txs.iter().zip(&accepted.members).map(|(tx, member)| {
@@ -140,12 +144,15 @@ impl PendingRecord {
         limits::check(&record).map_err(|excess| Reply::Judged(Err(excess.into())))?;
         record.is_verified = is_verified;
         client_package.is_verified = has_verified(&record, &client_package.txs);
+        if strangers::is_needless(&record, &verdict, &reconciler.records)? {
+            return Err(Reply::Judged(Ok(verdict.accepted)).into());
+        }
 
         let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
         let old = repeated(&relations, reconciler);
         // A confirmed package has no chunk, and needs its priority again if its block is undone.
         let kept = old.map(|old| reconciler.records.catalog[old].priority);
-        record.priority = worst_chunk(&accepted).map(Priority::from).or(kept).unwrap_or_default();
+        record.priority = worst_chunk(accepted).map(Priority::from).or(kept).unwrap_or_default();
         // If the earlier record used the courier, its repeat does too.
         if old.is_some_and(|old| reconciler.records.catalog[old].kind == RecordKind::Package) {
             record.terms = Terms::Package;
@@ -153,7 +160,13 @@ impl PendingRecord {
         let record_state =
             old.map(|old| reconciler.record_state(old, cx.chain)).unwrap_or_default();
         let (body, needs_blocks) = body_of(record, cx);
-        Ok(Self { body, record_state, relations, then: Then::Admit(client_package), needs_blocks })
+        Ok(Self {
+            body,
+            record_state,
+            relations,
+            then: Then::Admit(Admission { package: client_package, gain_sat }),
+            needs_blocks,
+        })
     }
 
     fn ladder(
@@ -193,9 +206,8 @@ impl PendingRecord {
         }
         let mut record_state =
             old.map(|(old, _)| reconciler.record_state(old, cx.chain)).unwrap_or_default();
-        let (rung, client_package) =
-            first_rung(&record, &mut record_state, &ladder, &ancestors, cx);
-        cx.test_package(&client_package).map_err(|refusal| refused(rung, refusal))?;
+        let picked = first_rung(&record, &mut record_state, (&ladder, 0), &ancestors, cx);
+        let least = least_rung(picked, (&ladder, &ancestors), reconciler, cx)?;
         // Last, so that a gateway does not try again a call that is refused in any case.
         let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
         let (body, needs_blocks) = body_of(record, cx);
@@ -203,7 +215,7 @@ impl PendingRecord {
             body,
             record_state,
             relations,
-            then: Then::Climb(ladder, ancestors),
+            then: Then::Climb(ladder, ancestors, least),
             needs_blocks,
         })
     }
@@ -251,6 +263,14 @@ pub(super) fn ancestors_kept_out(
     let is_among = |txs: &[Tx], txid: Txid| txs.iter().any(|tx| tx.txid() == txid);
     let mut asked = BTreeSet::new();
     for parent in txs.iter().flat_map(parents).filter(|parent| asked.insert(*parent)) {
+        // Any number of records may have a confirmed parent, and each would be read.
+        let mut holders = reconciler.records.catalog.find(Subject::Tx(parent));
+        if !holders.any(|(_, entry)| entry.is_open())
+            || cx.pool.contains(&parent)
+            || cx.chain.confirmed_height(&parent).is_some()
+        {
+            continue;
+        }
         let family = kept_out(reconciler, parent, cx.pool, cx.chain)?;
         for tx in family {
             if !is_among(txs, tx.txid()) && !is_among(&found, tx.txid()) {
@@ -258,14 +278,33 @@ pub(super) fn ancestors_kept_out(
             }
         }
     }
-    Ok(found)
+    Ok(without_conflicts(txs, found))
+}
+
+/// The least rung that a new ladder may start on, given the one that this pool alone would pick. That is 0
+/// unless it must be higher to replace an [`unpooled`] record. It stops if no rung is acceptable.
+fn least_rung(
+    (picked, package): (usize, ClientPackage),
+    (ladder, ancestors): (&LadderSubmission, &[Tx]),
+    reconciler: &Reconciler,
+    cx: &mut Context<'_>,
+) -> Result<usize, Stop> {
+    let (mut rung, mut verdict) = (picked, unpooled::test(&package, reconciler, cx)?);
+    while let Err(refusal) = verdict {
+        if !refusal.reason.is_fee() || rung + 1 == ladder.children.len() {
+            return Err(Reply::Ladder(Ok(LadderVerdict { rung, verdict: Err(refusal) })).into());
+        }
+        rung += 1;
+        verdict = unpooled::test(&rung_package(ladder, rung, ancestors), reconciler, cx)?;
+    }
+    Ok(if rung == picked { 0 } else { rung })
 }
 
 /// The rung that a ladder starts on, or its dearest if none is acceptable. Moves `record_state` there.
 pub(super) fn first_rung(
     record: &Record,
     record_state: &mut RecordState,
-    ladder: &LadderSubmission,
+    (ladder, least): (&LadderSubmission, usize),
     ancestors: &[Tx],
     cx: &mut Context<'_>,
 ) -> (usize, ClientPackage) {
@@ -280,7 +319,7 @@ pub(super) fn first_rung(
             let siblings = ancestors.iter().filter(|tx| record.find(&tx.txid()).is_none());
             let choice = choose(record, &outlook, &climb, &Vec::from_iter(siblings.cloned()), cx);
             if choice.is_acceptable {
-                rung = choice.rung;
+                rung = choice.rung.max(least);
                 climb.show(rung, cx);
                 record_state.progress = climb.progress;
             }
@@ -376,7 +415,7 @@ fn ladder_record(
     Record { is_verified, ..new_record(origin, terms, members, kept_out, cx) }
 }
 
-/// `held`, with each witness that its repeat proves to be valid. An import's may be forged.
+/// `held`, with each witness of its repeat that is lighter, or that alone is valid. An import's may be forged.
 fn mended(mut held: Record, repeat: &Record, cx: &Context<'_>) -> Record {
     if !held.is_verified {
         let offered = Vec::from_iter(repeat.all_txs().cloned());
@@ -385,6 +424,8 @@ fn mended(mut held: Record, repeat: &Record, cx: &Context<'_>) -> Record {
         held.take_witnesses(&proven);
         limits::shed_excess(&mut held);
     }
+    // Its rungs are not vetted, so they are only as good as the pool finds them.
+    keep_lighter(&mut held, &Record { is_verified: false, ..repeat.clone() }, cx);
     held
 }
 

@@ -3,6 +3,7 @@
 use super::draft::{PendingRecord, Then};
 use super::relations::Handle;
 use super::survey::Survey;
+use super::witnesses::keep_lighter;
 use crate::StorageError;
 use crate::catalog::Entry;
 use crate::context::Context;
@@ -27,7 +28,8 @@ impl Save {
 }
 
 /// The [remainders](crate::remainder) that a draft leaves. Nearly always there are none. A record
-/// stays whole, and is not ended, if they would otherwise be more than `most`.
+/// stays whole, and is not ended, if they would otherwise be more than `most`. What the draft itself takes
+/// over keeps its lighter witness.
 pub(super) fn remainders(
     PendingRecord { body, relations, then, .. }: &mut PendingRecord,
     most: usize,
@@ -43,7 +45,9 @@ pub(super) fn remainders(
     }
     for old in std::mem::take(&mut relations.ends) {
         let Some(slot) = old.wanted_slot(&records.catalog) else { continue };
-        let survivors = Survivors::of_bump(&*records.get(slot)?, &body.record);
+        let ended = records.get(slot)?;
+        keep_lighter(&mut body.record, &ended, cx);
+        let survivors = Survivors::of_bump(&ended, &body.record);
         let count = saves.len();
         if !survivors.is_empty() {
             save_parts(records.read(slot)?.split(survivors, cx.chain), &mut saves, reconciler, cx)?;

@@ -22,13 +22,16 @@ mod line;
 mod member;
 mod pairing;
 mod quota;
+mod refused;
 mod relations;
 pub(super) mod request;
 pub(super) mod salvage;
 mod sizes;
 mod stop;
+mod strangers;
 mod survey;
 mod unpooled;
+mod witnesses;
 
 use std::collections::VecDeque;
 
@@ -167,10 +170,11 @@ impl Calls {
         if let Some(check) = signature_check(&txs, reconciler, cx) {
             return self.checks.push(check, Checking::Test(id, test));
         }
-        let verdict = ancestors_kept_out(&txs, reconciler, cx).map_err(storage_refusal).and_then(
-            |ancestors| cx.test_package(&ClientPackage::new(txs, ancestors, test.max_feerate)),
-        );
-        self.reply(id, Reply::Judged(verdict.map(|verdict| verdict.accepted)), cx);
+        let verdict = ancestors_kept_out(&txs, reconciler, cx).and_then(|ancestors| {
+            unpooled::test(&ClientPackage::new(txs, ancestors, test.max_feerate), reconciler, cx)
+        });
+        let verdict = verdict.map_err(storage_refusal).flatten();
+        self.reply(id, Reply::Judged(verdict.map(|passed| passed.verdict.accepted)), cx);
     }
 
     pub(super) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {

@@ -4,25 +4,17 @@
 //! input. So what was refused for fee alone is remembered, and a later call that spends it becomes a
 //! package with it. The rest of the node sees only that package, and the caller only its own part.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-use ferro_chain::table::ShardedMap;
-use ferro_chain::{ChainView, Tx, Txid};
+use ferro_chain::{ChainView, Tx};
 use ferro_linearize::MAX_TXS;
 use ferro_pool::{Accepted, Refusal};
 use ferro_wire::Moment;
 
+use super::refused::Refused;
 use super::request::{LadderVerdict, Request};
 use crate::record::Submitter;
 use crate::{CallId, Reply};
-
-const REMEMBER_FOR: Duration = Duration::from_secs(600);
-/// Bounds the memory that a client can take by sending what it knows will be refused. The oldest
-/// goes first, and a child follows its parent within moments.
-const MAX_BYTES: usize = 8 << 20;
-/// About what a remembered transaction takes in the map and the queue.
-const ENTRY_BYTES: usize = 128;
 
 /// Remembers refused parents, and adds them to the calls that spend them.
 #[derive(Debug)]
@@ -31,11 +23,7 @@ pub(crate) struct Pairing {
     submitter: Submitter,
     /// Whether every lone transaction goes by courier, paired or not.
     couriers_all: bool,
-    /// Each refused transaction, with how many of the `refusals` are its own.
-    refused: ShardedMap<Txid, (Tx, u32)>,
-    /// Oldest first.
-    refusals: VecDeque<(Moment, Tx)>,
-    bytes: usize,
+    pub(super) refused: Refused,
     /// The calls whose replies matter here. The RPC server bounds how many are open.
     open: BTreeMap<CallId, OpenCall>,
 }
@@ -62,8 +50,7 @@ impl Pairing {
     pub fn new(submitter: Submitter, couriers_all: bool, seed: u64) -> Self {
         // Nobody can tell which of a stranger's transactions are rescues.
         let couriers_all = couriers_all || submitter == Submitter::Stranger;
-        let (refusals, bytes, open) = Default::default();
-        Self { submitter, couriers_all, refused: ShardedMap::new(seed), refusals, bytes, open }
+        Self { submitter, couriers_all, refused: Refused::new(seed), open: BTreeMap::new() }
     }
 
     /// Adds to a call what is remembered now. It may be paired again, until its reply.
@@ -74,7 +61,7 @@ impl Pairing {
         chain: &dyn ChainView,
         now: Moment,
     ) -> Paired {
-        self.forget_while(|oldest, _| now - oldest > REMEMBER_FOR);
+        self.refused.forget_expired(now);
         let (mut sent, mut ancestors) = (Vec::new(), Vec::new());
         let added = match &mut request {
             Request::Submit(submission) => {
@@ -109,7 +96,7 @@ impl Pairing {
 
     /// The same, for a package that is only to be judged.
     pub fn pair_test(&mut self, id: CallId, txs: &mut Vec<Tx>, chain: &dyn ChainView, now: Moment) {
-        self.forget_while(|oldest, _| now - oldest > REMEMBER_FOR);
+        self.refused.forget_expired(now);
         let added = put_in_front(self.ancestors_of(txs, chain), txs);
         self.open.insert(id, OpenCall { sent: Vec::new(), added });
     }
@@ -124,22 +111,28 @@ impl Pairing {
         match verdict {
             Ok(accepted) => hide_first(accepted, added),
             Err(Refusal { reason, .. }) if reason.is_fee() => {
-                sent.into_iter().for_each(|tx| self.remember(tx, now));
+                // The pool checks a client's witnesses before its fees.
+                sent.into_iter().for_each(|tx| self.refused.remember(tx, true, now));
             }
             Err(_) => {}
         }
     }
 
+    /// Remembers a transaction that this node has not judged.
+    pub fn remember(&mut self, tx: Tx, now: Moment) {
+        self.refused.remember(tx, false, now);
+    }
+
     /// The remembered, unconfirmed ancestors of `txs`, furthest first. It stops once the package is
     /// too large to be accepted.
-    fn ancestors_of(&self, txs: &[Tx], chain: &dyn ChainView) -> Vec<Tx> {
+    pub fn ancestors_of(&self, txs: &[Tx], chain: &dyn ChainView) -> Vec<Tx> {
         if self.refused.is_empty() || txs.len() > 2 * MAX_TXS {
             return Vec::new();
         }
         let mut family: Vec<&Tx> = txs.iter().collect();
         let (own, mut next) = (family.len(), 0);
         while let Some(&tx) = family.get(next) {
-            for (parent, _) in tx.outpoints().filter_map(|spent| self.refused.get(&spent.txid)) {
+            for parent in tx.outpoints().filter_map(|spent| self.refused.get(&spent.txid)) {
                 if family.len() - own < MAX_TXS
                     && family.iter().all(|known| known.txid() != parent.txid())
                     && chain.confirmed_height(&parent.txid()).is_none()
@@ -150,26 +143,6 @@ impl Pairing {
             next += 1;
         }
         family[own..].iter().rev().copied().cloned().collect()
-    }
-
-    pub fn remember(&mut self, tx: Tx, now: Moment) {
-        self.bytes += tx.allocated_bytes() + ENTRY_BYTES;
-        let (latest, count) = self.refused.get_or_insert_with(tx.txid(), || (tx.clone(), 0));
-        (*latest, *count) = (tx.clone(), *count + 1);
-        self.refusals.push_back((now, tx));
-        self.forget_while(|_, bytes| bytes > MAX_BYTES);
-    }
-
-    /// Forgets the oldest for as long as `is_due` holds of its time and of the memory in use.
-    fn forget_while(&mut self, is_due: impl Fn(Moment, usize) -> bool) {
-        while let Some((_, tx)) = self.refusals.pop_front_if(|(at, _)| is_due(*at, self.bytes)) {
-            self.bytes -= tx.allocated_bytes() + ENTRY_BYTES;
-            let (_, count) = self.refused.get_mut(&tx.txid()).expect("each refusal is counted");
-            *count -= 1;
-            if *count == 0 {
-                self.refused.remove(&tx.txid());
-            }
-        }
     }
 }
 
@@ -191,12 +164,15 @@ fn hide_first(accepted: &mut Accepted, count: usize) {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use ferro_chain::MemoryView;
     use ferro_chain::wallet::{TxBuilder, Utxo};
     use ferro_pool::Reason;
 
     use super::*;
     use crate::Submission;
+    use crate::calls::refused::MAX_BYTES;
 
     /// Sends `tx` alone at second `at_s`, has it refused, and returns what the node was asked.
     fn refuse(pairing: &mut Pairing, tx: &Tx, reason: Reason, at_s: u64) -> Submission {
@@ -242,7 +218,7 @@ mod tests {
         let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).build();
         for coin in 0..200 {
             refuse(&mut pairing, &large(coin), Reason::MinRelayFee, coin.into());
-            assert!(pairing.bytes <= MAX_BYTES);
+            assert!(pairing.refused.bytes() <= MAX_BYTES);
         }
         assert_eq!(refuse(&mut pairing, &child_of(&large(0)), Reason::Dust, 200).txs.len(), 1);
         assert_eq!(refuse(&mut pairing, &child_of(&large(199)), Reason::Dust, 200).txs.len(), 2);

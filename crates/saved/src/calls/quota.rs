@@ -1,6 +1,6 @@
 //! How much of the disk new records may take.
 
-use super::draft::{PendingRecord, Then};
+use super::draft::{Admission, PendingRecord, Then};
 use super::relations::Handle;
 use crate::StorageError;
 use crate::catalog::Entry;
@@ -10,6 +10,10 @@ use crate::settings::SavedSettings;
 
 /// A node that has no room for a record of this size counts as full. Most rescues are smaller.
 const USUAL_RECORD_BYTES: u64 = 4 << 10;
+
+/// What a sat of a stranger's fee pays for on disk, as it does for a witness in a block. Other people's transactions
+/// can make a record large for nothing, so the last quarter of the quota is only for records that are paid for.
+const BYTES_PER_SAT: u64 = 4;
 
 pub(super) struct Quota {
     wallet_bytes: u64,
@@ -61,11 +65,28 @@ impl Quota {
         if repeated.is_some_and(|old| old.is_open()) {
             return Ok(());
         }
-        // Strangers' bumps have room of their own, but not without end.
         if entry.submitter == Submitter::Stranger {
-            let quarters = if is_import { 8 } else { 4 + u64::from(is_bump) };
-            let share = (quarters, "saved.stranger_quota_bytes allows");
-            return fits("strangers'", stats.stranger_bytes, self.stranger_bytes, share);
+            let ended = draft.relations.ends.iter().filter_map(entry_of).filter(Entry::is_open);
+            let growth =
+                ended.fold(entry.disk_bytes, |left, old| left.saturating_sub(old.disk_bytes));
+            let is_paid = |gain_sat: u64| gain_sat.saturating_mul(BYTES_PER_SAT) >= growth.into();
+            let whose = "saved.stranger_quota_bytes allows";
+            let share = match draft.then {
+                _ if is_import => (8, whose),
+                Then::Admit(Admission { gain_sat, .. }) if !is_paid(gain_sat) => {
+                    (3, "one may use whose fee does not pay for its size")
+                }
+                // Their bumps have room of their own, but not without end.
+                _ => (4 + u64::from(is_bump), whose),
+            };
+            // The others make way long before this, unless the node has no time for that.
+            fits(
+                "strangers' settled",
+                stats.stranger_closed_bytes,
+                self.stranger_bytes,
+                (20, whose),
+            )?;
+            return fits("strangers' open", stats.stranger_bytes, self.stranger_bytes, share);
         }
         // A wallet's bump always fits, and so does the abandonment of what is here.
         if is_bump {

@@ -1,11 +1,11 @@
 //! How a new record stands to those that are saved: which it repeats, and which it ends.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
 
-use crate::StorageError;
 use crate::ancestors::pooled_tx;
 use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::context::Context;
@@ -17,6 +17,10 @@ use crate::supersede::telling_coins;
 
 /// A coin that this many records spend is not worth counting further.
 pub(super) const CROWD: usize = 8;
+
+/// What a call that anybody can make, again and again, may read of other records: a few milliseconds' worth.
+const MAX_READ_RECORDS: usize = 256;
+const MAX_READ_BYTES: u64 = 4 << 20;
 
 /// A record that may end while a write is under way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,26 +66,26 @@ pub(super) fn spenders(
 /// Among these are all that `record` would supersede.
 pub(super) fn live_rivals(record: &Record, catalog: &Catalog) -> BTreeSet<RecordSlot> {
     let coins = telling_coins(record, |coin| spenders(coin, catalog).take(CROWD).count());
-    let filed = coins.into_iter().flat_map(|coin| spenders(coin, catalog));
-    filed.filter(|(_, entry)| !entry.is_superseded).map(|(slot, _)| slot).collect()
+    let coins = BTreeSet::from_iter(coins);
+    let rivals = record.package(record.rung_count() - 1).flat_map(|tx| {
+        catalog.double_spenders(tx.txid(), tx.outpoints().filter(|coin| coins.contains(coin)))
+    });
+    rivals
+        .filter(|slot| catalog[*slot].is_wanted() && catalog[*slot].submitter == record.submitter)
+        .collect()
 }
 
-/// What goes on of a record that is conflicted and still wanted. Whoever abandons it means those too.
-pub(super) fn remainders_of(
-    (slot, whole): (RecordSlot, &Record),
-    records: &Records,
-) -> Result<BTreeSet<RecordSlot>, StorageError> {
-    let mut found = BTreeSet::new();
-    let is_of_its_call = |entry: &Entry| {
-        entry.is_remainder && entry.timestamp == whole.timestamp && entry.is_wanted()
-    };
-    for member in whole.members.iter().filter(|_| records.catalog[slot].is_wanted()) {
-        for holder in records.named(member.txid(), is_of_its_call) {
-            found.insert(holder?.0);
-        }
-    }
-    found.remove(&slot);
-    Ok(found)
+/// As many of these records as one call may read: the open ones, and then the others, latest first.
+pub(super) fn readable(slots: BTreeSet<RecordSlot>, catalog: &Catalog) -> Vec<RecordSlot> {
+    let (mut slots, mut bytes) = (Vec::from_iter(slots), 0);
+    slots.sort_by_key(|slot| Reverse((catalog[*slot].is_open(), catalog[*slot].timestamp)));
+    slots.truncate(MAX_READ_RECORDS);
+    slots.retain(|slot| {
+        let has_room = bytes < MAX_READ_BYTES;
+        bytes += u64::from(catalog[*slot].disk_bytes);
+        has_room
+    });
+    slots
 }
 
 /// What a coin is worth, spent or not, if its transaction can still be found.

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ferro_chain::{ChainView, OutPoint, Txid};
 use ferro_pool::blockers::Subject;
 
-use super::relations::{CROWD, remainders_of, value_at_start};
+use super::relations::{CROWD, value_at_start};
 use crate::StorageError;
 use crate::catalog::{Entry, RecordSlot};
 use crate::event::Ending;
@@ -67,7 +67,7 @@ fn abandon_again(
         for found in abandonment.names().flat_map(|txid| records.named(txid, is_earlier)) {
             let (slot, holder) = found?;
             if abandonment.may_follow(&holder) {
-                ended.extend(remainders_of((slot, &holder), records)?.into_iter().chain([slot]));
+                ended.extend(records.remainders_of(slot, &holder)?.into_iter().chain([slot]));
             }
         }
     }

@@ -1,17 +1,18 @@
 //! How a record stands to the committed ones, given which of those came after its call.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use ferro_chain::{OutPoint, Tx};
 
-use super::relations::{Handle, Relations, live_rivals, remainders_of, spenders, value_now};
+use super::relations::{Handle, Relations, live_rivals, readable, spenders, value_now};
 use crate::StorageError;
 use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::context::Context;
 use crate::disk::format::Body;
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, RecordKind};
+use crate::record::{Record, RecordKind, Submitter};
 use crate::remainder::Survivors;
 use crate::supersede::{beats_a_member, margin_sat, supersedes};
 
@@ -28,7 +29,7 @@ pub(super) struct Survey {
     pub spares: Vec<RecordSlot>,
     /// Whether it falls short of the logged rung of an earlier one that is open.
     pub pays_too_little: bool,
-    /// A later one that ends it, or its later copy if that has ended.
+    /// A later one that ends it, its later copy if that has ended, or the abandoned one whose remainder it is.
     pub ended_by: Option<RecordSlot>,
 }
 
@@ -56,6 +57,11 @@ impl Survey {
             let (slot, abandonment) = found?;
             survey.ended_by = survey.ended_by.or(abandonment.may_follow(record).then_some(slot));
         }
+        let is_abandoned = |entry: &Entry| {
+            entry.is_abandoned && catalog.is_committed(entry) && entry.timestamp >= record.timestamp
+        };
+        let whole = catalog.wholes_of(record).find(|(_, entry)| is_abandoned(entry));
+        survey.ended_by = survey.ended_by.or(whole.map(|(slot, _)| slot));
         survey.find_rivals(record, is_later, reconciler, cx)?;
         Ok(survey)
     }
@@ -81,7 +87,11 @@ impl Survey {
             // Whatever was left of the copy is saved already.
             true if later.is_abandoned => (Ending::Abandoned, Vec::new()),
             true => (Ending::Superseded, Vec::new()),
-            false if later.kind == RecordKind::Abandonment => (Ending::Abandoned, Vec::new()),
+            false
+                if later.kind == RecordKind::Abandonment || body.record.whole == Some(later.id) =>
+            {
+                (Ending::Abandoned, Vec::new())
+            }
             false => {
                 let survivors = Survivors::of_bump(&body.record, &*records.get(slot)?);
                 (Ending::Superseded, body.split(survivors, cx.chain))
@@ -107,7 +117,15 @@ impl Survey {
         let later = rivals.filter(|(_, entry)| catalog.is_committed(entry) && is_later(entry));
         // The earliest that ends it says what goes on of it.
         let later = BTreeSet::from_iter(later.map(|(slot, entry)| (entry.recency(), slot)));
-        for (_, slot) in &later {
+        let double_spenders = LazyCell::new(|| {
+            let of = |tx: &Tx| catalog.double_spenders(tx.txid(), tx.outpoints());
+            BTreeSet::from_iter(record.submitted_txs().flat_map(of))
+        });
+        // A ladder can both have a transaction and double-spend it.
+        let may_end = |slot: &RecordSlot| {
+            catalog[*slot].kind == RecordKind::Ladder || double_spenders.contains(slot)
+        };
+        for (_, slot) in later.iter().filter(|(_, slot)| may_end(slot)) {
             if self.ended_by.is_none() && supersedes(&*records.get(*slot)?, record, value_sat) {
                 self.ended_by = Some(*slot);
             }
@@ -120,12 +138,14 @@ impl Survey {
                 self.ended_by = Some(heir);
             }
         }
-        for slot in live_rivals(record, catalog) {
-            let entry = &catalog[slot];
-            if !catalog.is_committed(entry) || !entry.is_wanted() {
-                continue;
-            }
-            let rival = records.get(slot)?;
+        let mut rivals = live_rivals(record, catalog);
+        rivals.retain(|slot| catalog.is_committed(&catalog[*slot]));
+        // Those that are left out only stay saved.
+        if record.submitter == Submitter::Stranger {
+            rivals = BTreeSet::from_iter(readable(rivals, catalog));
+        }
+        for slot in rivals {
+            let (entry, rival) = (&catalog[slot], records.get(slot)?);
             let outbids =
                 |rung: u8| Some(margin_sat(record, (&rival, rung.into()), value_sat)? > 0);
             match (outbids(0), is_later(entry)) {
@@ -155,7 +175,7 @@ impl Survey {
             if is_later(&records.catalog[slot]) {
                 self.spares.push(slot);
             } else if abandonment.may_follow(&holder) {
-                ends.extend(remainders_of((slot, &holder), records)?.into_iter().chain([slot]));
+                ends.extend(records.remainders_of(slot, &holder)?.into_iter().chain([slot]));
             }
         }
         self.ends.extend(ends.into_iter().filter(|slot| is_live(&records.catalog[*slot])));

@@ -1,87 +1,163 @@
-//! A bump must beat the saved records that it would end, whether or not they are pooled yet.
+//! A package must pay to replace the saved ones that this pool lacks, as if it had them.
 //!
-//! After a start or a reorganization, and on a group's new leader, the pool lacks them for a moment. It
-//! would then take a cheaper package than the one that is saved.
+//! A full relay saves and sends on what beats the going price, so the builders hold records that its own pool
+//! does not. After a start or a reorganization, and on a group's new leader, any pool lacks some for a moment.
+//! So a package that meets one is judged again, by a small pool that has room for it and its relatives.
 
-use ferro_chain::Tx;
-use ferro_pool::{Reason, Refusal};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use super::relations::{live_rivals, spenders, value_now};
-use super::request::Request;
-use crate::catalog::{Entry, RecordSlot, State};
-use crate::context::Context;
+use ferro_chain::{StandInVerifier, Tx};
+use ferro_pool::blockers::Subject;
+use ferro_pool::{Bid, BidAccepted, Limits, Options, Pool, Reason, Refusal, SatRate};
+use ferro_relay::connected_parts;
+
+use super::relations::readable;
+use crate::StorageError;
+use crate::catalog::{Catalog, RecordSlot};
+use crate::chain_status::RungOutlook;
+use crate::context::{ClientPackage, Context};
 use crate::reconciler::Reconciler;
-use crate::record::{Record, Submitter, Terms};
-use crate::supersede::margin_sat;
-use crate::{StorageError, Timestamp};
+use crate::record::RecordKind;
+use crate::siblings::{may_be_kept_out, paying_siblings};
 
-/// Each costs a read of the disk, and a loop of bumps with fresh coins leaves thousands.
-const MAX_RIVALS: usize = 16;
+/// A package that both pools take.
+pub(super) struct Passed {
+    pub verdict: BidAccepted,
+    /// What it pays beyond all that it replaces.
+    pub gain_sat: u64,
+}
 
-/// Offers the pool those records now, so that its verdict on the call is the usual one. Returns a refusal
-/// if a dearer one is still out, and only because this node cannot pool it for now.
-pub(super) fn offer_rivals(
-    request: &Request,
-    submitter: Submitter,
-    reconciler: &mut Reconciler,
+/// Judges a client's package, with a quote that satisfies both pools, and changes nothing.
+pub(super) fn test(
+    package: &ClientPackage,
+    reconciler: &Reconciler,
     cx: &mut Context<'_>,
-) -> Result<Option<Refusal>, StorageError> {
-    let catalog = &reconciler.records.catalog;
-    let (members, children): (&[Tx], &[Tx]) = match request {
-        Request::Submit(submission) => (&submission.txs, &[]),
-        Request::Ladder(ladder) => (&ladder.parents, &ladder.children),
-        Request::Abandon(_) | Request::Import(_) => return Ok(None),
+) -> Result<Result<Passed, Refusal>, StorageError> {
+    let own = cx.test_package(package);
+    let own = own.map(|verdict| Passed { gain_sat: verdict.accepted.fee_gain_sat(), verdict });
+    let may_replace = match &own {
+        Ok(passed) => passed.verdict.accepted.has_added(),
+        Err(refusal) => refusal.reason.is_fee(),
     };
-    let stats = catalog.stats();
-    let mut coins = members.iter().chain(children).flat_map(Tx::outpoints);
-    if stats.unjudged == 0 && stats.conflicted == 0 && (cx.log.is_none() || stats.waiting == 0)
-        || coins.all(|coin| spenders(coin, catalog).next().is_none())
-    {
-        return Ok(None);
+    let rivals = if may_replace { unpooled_rivals(package, reconciler, cx)? } else { Vec::new() };
+    if rivals.is_empty() {
+        return Ok(own);
     }
-    let terms = Terms::of_children(children, 0);
-    let bump = Record { submitter, ..Record::new(Timestamp::default(), terms, members.into()) };
-    let rivals = live_rivals(&bump, catalog);
-    let late = rivals.iter().filter(|slot| is_late(&catalog[**slot], cx));
-    let conflicted = rivals.iter().filter(|slot| may_have_revived(&catalog[**slot]));
-    let mut refusal = None;
-    for slot in Vec::from_iter(late.chain(conflicted).copied().take(MAX_RIVALS)) {
-        // The reconciliation of one record can end another.
-        if reconciler.records.catalog.get(slot).is_none() {
-            continue;
+    let mut pool = pool_with(&rivals, package, cx);
+    // Its own pool has ruled on its witnesses.
+    let txs = Vec::from_iter(package.txs.iter().map(|tx| pool.twin_of(tx).unwrap_or(tx).clone()));
+    let bid = Bid { txs: &txs, ancestors: &package.ancestors, going_price: None };
+    Ok(match pool.test_bid(bid, cx.chain, Options { quote: true, ..unchecked() }) {
+        Ok(verdict) => own.map(|own| Passed { gain_sat: verdict.accepted.fee_gain_sat(), ..own }),
+        Err(refusal)
+            if matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed) =>
+        {
+            let own_sat = own.err().map_or(Some(0), |own| own.shortfall_sat);
+            let shortfall_sat =
+                refusal.shortfall_sat.zip(own_sat).map(|(other, own)| other.max(own));
+            Err(Refusal { shortfall_sat, ..refusal })
         }
-        refusal = refusal.or(offer_rival(&bump, slot, reconciler, cx)?);
-    }
-    Ok(refusal)
+        // No fee would help, and the builders may well have less than that pool.
+        Err(_) => own,
+    })
 }
 
-fn offer_rival(
-    bump: &Record,
-    slot: RecordSlot,
-    reconciler: &mut Reconciler,
+/// The same, and admits it if this pool has room. Rivals may have come since its test, during its write. If they
+/// cannot be read, that test stands.
+pub(super) fn submit(
+    package: &ClientPackage,
+    reconciler: &Reconciler,
     cx: &mut Context<'_>,
-) -> Result<Option<Refusal>, StorageError> {
-    let (rival, rung) = (reconciler.records.get(slot)?, reconciler.ladders.shown(slot));
-    let Some(margin_sat) = margin_sat(bump, (&rival, rung), |coin| value_now(coin, reconciler, cx))
-    else {
-        return Ok(None);
+) -> Result<BidAccepted, Refusal> {
+    if !candidates(package, &reconciler.records.catalog, cx).is_empty()
+        && let Ok(Err(refusal)) = test(package, reconciler, cx)
+    {
+        return Err(refusal);
+    }
+    cx.submit_package(package)
+}
+
+/// The families of saved transactions that `package` may replace, and that this pool or the builders would take.
+/// The earliest comes first.
+fn unpooled_rivals(
+    package: &ClientPackage,
+    Reconciler { records, ladders, .. }: &Reconciler,
+    cx: &mut Context<'_>,
+) -> Result<Vec<Vec<Tx>>, StorageError> {
+    let mut families = Vec::new();
+    for slot in
+        readable(candidates(package, &records.catalog, cx), &records.catalog).into_iter().rev()
+    {
+        let record = records.get(slot)?;
+        let outlook =
+            RungOutlook::of(record.txids(ladders.shown(slot)), &record, cx.pool, cx.chain);
+        let price =
+            if record.kind() == RecordKind::Ladder { cx.rung_price() } else { cx.saving_price };
+        for family in
+            connected_parts(&outlook.unconfirmed).into_iter().filter(|_| outlook.is_open())
+        {
+            let mut verdict = cx.dry_run((&family, &[]), record.is_verified, price, false);
+            if family.len() > 1 && verdict.as_ref().is_err_and(|refusal| refusal.reason.is_fee()) {
+                let siblings = paying_siblings(records, &family, cx.pool, cx.chain)?;
+                verdict = cx.dry_run((&family, &siblings), record.is_verified, price, false);
+            }
+            families.extend(verdict.is_ok().then_some(family));
+        }
+    }
+    Ok(families)
+}
+
+/// The records that may be out of the pool for no fault of their own, and that have a conflict of `package`.
+fn candidates(
+    package: &ClientPackage,
+    catalog: &Catalog,
+    cx: &Context<'_>,
+) -> BTreeSet<RecordSlot> {
+    let (stats, mut found) = (catalog.stats(), BTreeSet::new());
+    if stats.unjudged + stats.waiting + stats.conflicted == 0 {
+        return found;
+    }
+    for tx in
+        package.txs.iter().chain(&package.ancestors).filter(|tx| !cx.pool.contains(&tx.txid()))
+    {
+        found.extend(catalog.double_spenders(tx.txid(), tx.outpoints()));
+        // The other children of an unconfirmed version 3 parent are conflicts too.
+        for coin in tx.outpoints().filter(|coin| tx.version() == 3 && cx.chain.coin(coin).is_none())
+        {
+            found.extend(catalog.find(Subject::Tx(coin.txid)).map(|(slot, _)| slot));
+        }
+    }
+    // The block that conflicted a record may just have been undone.
+    found.retain(|slot| may_be_kept_out(&catalog[*slot]) || catalog[*slot].is_conflicted());
+    found
+}
+
+/// A pool with no floor, which has the `rivals`, and what is pooled or saved around them and `package`.
+fn pool_with(rivals: &[Vec<Tx>], package: &ClientPackage, cx: &Context<'_>) -> Pool {
+    let limits = Limits {
+        max_vbytes: u32::MAX.into(),
+        min_relay_sat_per_vbyte: SatRate::whole(0),
+        ..cx.pool.limits().clone()
     };
-    reconciler.reconcile(slot, rival.clone(), false, cx);
-    let is_only_late = reconciler.records.catalog.get(slot).is_some_and(|entry| is_late(entry, cx));
-    Ok((margin_sat <= 0 && is_only_late).then(|| {
-        let txid = rival.txids(rung).last().expect("a package has a member");
-        let detail = format!("the saved package of {txid} pays {} sat more", -margin_sat);
-        Refusal { conflicts: vec![txid], ..Refusal::new(Reason::InsufficientFee, detail) }
-    }))
+    let mut pool = Pool::new(limits, Arc::new(StandInVerifier::new(0)), cx.clock.now.as_micros());
+    let all = rivals.iter().flatten().chain(&package.txs).chain(&package.ancestors);
+    let touched = all
+        .flat_map(Tx::outpoints)
+        .flat_map(|coin| [cx.pool.key_of(&coin.txid), cx.pool.spender(&coin)]);
+    let mut copied = BTreeSet::new();
+    for key in touched.flatten() {
+        let cluster = || cx.pool.cluster_of(key).filter_map(|key| cx.pool.tx(key));
+        if copied.insert(cluster().next().map(Tx::txid)) {
+            _ = pool.submit(&Vec::from_iter(cluster().cloned()), cx.chain, unchecked());
+        }
+    }
+    for family in rivals.iter().chain(&connected_parts(&package.ancestors)) {
+        _ = pool.submit(family, cx.chain, unchecked());
+    }
+    pool
 }
 
-/// Whether a record has yet to be offered, or its signatures are being verified. In a group, one that
-/// this pool has no room for counts too, since another member's may.
-fn is_late(entry: &Entry, cx: &Context<'_>) -> bool {
-    entry.is_open() && (entry.state == State::Unjudged || entry.is_under_floor && cx.log.is_some())
-}
-
-/// Only a reconciliation tells whether the block that conflicted a record has just been undone.
-fn may_have_revived(entry: &Entry) -> bool {
-    entry.is_wanted() && matches!(entry.state, State::Conflicted { .. })
+fn unchecked() -> Options {
+    Options { skip_signatures: true, ..Options::default() }
 }

@@ -3,11 +3,12 @@
 mod entry;
 mod stats;
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, Range};
 
-use ferro_chain::prefetch;
+use ferro_chain::{OutPoint, Txid, prefetch};
 use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
 
@@ -191,6 +192,18 @@ impl Catalog {
         self.index.find(subject).map(RecordSlot).filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
+    /// The records that spend any of these coins of a transaction, and do not have that transaction.
+    pub(super) fn double_spenders(
+        &self,
+        txid: Txid,
+        coins: impl Iterator<Item = OutPoint>,
+    ) -> BTreeSet<RecordSlot> {
+        let holders = LazyCell::new(|| BTreeSet::from_iter(self.index.find(Subject::Tx(txid))));
+        let spenders = coins.flat_map(|coin| self.find(Subject::Coin(coin)));
+        let spenders = spenders.filter(|(_, entry)| entry.kind != RecordKind::Abandonment);
+        spenders.map(|(slot, _)| slot).filter(|slot| !holders.contains(&slot.0)).collect()
+    }
+
     /// Shows `visit` what [`find`](Self::find) gives for each of many `subjects`, at less cost.
     pub(super) fn find_all(
         &self,
@@ -227,6 +240,11 @@ impl Catalog {
     pub(super) fn is_buried(&self, slot: RecordSlot, tip_height: u32) -> bool {
         self.get(slot)
             .is_some_and(|entry| self.would_be_buried(entry.kind, entry.state, tip_height))
+    }
+
+    /// The same, or else it is a stranger's and settled, and so may have to make way for others.
+    pub(super) fn may_expire(&self, slot: RecordSlot, tip_height: u32) -> bool {
+        self.is_buried(slot, tip_height) || self[slot].may_make_way()
     }
 
     pub(super) fn would_be_buried(&self, kind: RecordKind, state: State, tip_height: u32) -> bool {
@@ -393,7 +411,12 @@ impl Catalog {
         let bytes = sign * i64::from(entry.disk_bytes);
         stats.bytes = stats.bytes.strict_add_signed(bytes);
         if entry.submitter == Submitter::Stranger {
-            stats.stranger_bytes = stats.stranger_bytes.strict_add_signed(bytes);
+            let sum = match entry.state {
+                _ if !entry.is_open() => &mut stats.stranger_closed_bytes,
+                State::Unjudged => return,
+                _ => &mut stats.stranger_bytes,
+            };
+            *sum = sum.strict_add_signed(bytes);
             return;
         }
         if !entry.is_wanted() {

@@ -25,8 +25,10 @@ pub struct SavedStats {
     pub fired_bytes: u64,
     /// The same for abandoned and superseded records and abandonments, which have a quota of their own.
     pub ended_bytes: u64,
-    /// The size on disk of strangers' records in any state. They count toward neither of those.
+    /// The size on disk of strangers' pooled and waiting records, which have a quota of their own.
     pub stranger_bytes: u64,
+    /// The same for their settled and ended records.
+    pub stranger_closed_bytes: u64,
     /// The size on disk of all records, whatever their state.
     pub bytes: u64,
     /// How often the background pass has moved a record that nothing had woken.

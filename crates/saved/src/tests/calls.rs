@@ -1,5 +1,7 @@
 //! What is checked of a call before it is saved, and the order of a batch.
 
+mod kept_out;
+
 use ferro_pool::{MemberOutcome, Reason};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -1,5 +1,7 @@
 //! A bump, or a conflict in the chain, ends only the transactions that it beats.
 
+mod survivors;
+
 use ferro_pool::Reason;
 
 use super::calls::lone;

@@ -1,7 +1,10 @@
 //! Strangers are many people, and one's call must not make another's record worse.
 
+mod witnesses;
+
 use super::*;
 use crate::PackageState::{Pooled, Waiting};
+use crate::Submitter;
 
 #[test]
 fn naming_a_parent_hides_no_added_coin() {
@@ -25,4 +28,92 @@ fn naming_a_parent_hides_no_added_coin() {
         rig.settle();
         assert_eq!(rig.state(&claim), Some(Pooled));
     }
+}
+
+/// A payout, and a spend of each of its outputs.
+fn payout() -> (Tx, Vec<Tx>) {
+    let payout = spend(&[coin(0)], 9_000).outputs(20).pad(2_000).build();
+    let spends = (0..20).map(|vout| spend(&[Utxo::of(&payout, vout)], 200).build()).collect();
+    (payout, spends)
+}
+
+impl Rig {
+    fn with_stranger_quota(mut self, bytes: u64) -> Self {
+        self.settings.stranger_quota_bytes = bytes;
+        self.restart();
+        self
+    }
+
+    /// Returns whether it was acknowledged.
+    fn broadcast(&mut self, txs: &[&Tx]) -> bool {
+        let txs = txs.iter().copied().cloned().collect();
+        let request = Request::Submit(Submission { txs, max_feerate: None, by_courier: true });
+        let call = self
+            .call_in(Sequence { submitter: Submitter::Stranger, ..Sequence::default() }, request);
+        matches!(self.reply(call), Reply::Judged(Ok(_)))
+    }
+}
+
+#[test]
+fn a_strangers_call_with_nothing_new_saves_nothing() {
+    let (mut rig, (payout, spends)) = (Rig::new(Limits::default()), payout());
+    spends.iter().for_each(|tx| assert!(rig.broadcast(&[&payout, tx])));
+    let bytes = rig.saved.stats().bytes;
+    for block in [vec![], vec![&payout], spends.iter().collect()] {
+        rig.mine(&block);
+        spends.windows(2).for_each(|pair| assert!(rig.broadcast(&[&payout, &pair[0], &pair[1]])));
+        assert_eq!(rig.saved.stats().bytes, bytes);
+    }
+}
+
+#[test]
+fn a_rescue_does_not_rest_on_a_record_that_has_anothers_child() {
+    let (mut rig, (payout, spends)) = (Rig::new(Limits::default()), payout());
+    assert!(rig.broadcast(&[&payout, &spends[0], &spends[1]]));
+    assert!(rig.broadcast(&[&payout, &spends[0]]));
+    assert_eq!(rig.saved.stats().pooled, 2);
+}
+
+#[test]
+fn bytes_that_no_fee_pays_for_shut_out_no_broadcast() {
+    let mut rig = Rig::new(Limits::default()).with_stranger_quota(20_000);
+    for index in 10..200 {
+        let anothers = spend(&[coin(index)], 500).build();
+        assert!(rig.relay(&[&anothers]));
+        rig.broadcast(&[&anothers]);
+    }
+    assert!(rig.broadcast(&[&spend(&[coin(1)], 500).build()]));
+}
+
+#[test]
+fn strangers_settled_records_shut_out_no_broadcast_and_take_bounded_room() {
+    for rig in [Rig::new(Limits::default()), Rig::leader()] {
+        let mut rig = rig.with_stranger_quota(20_000);
+        let justice = spend(&[coin(0)], 5_000).build();
+        assert!(rig.broadcast(&[&justice]));
+        rig.mine(&[&justice]);
+        for index in 1..20 {
+            let junk = spend(&[coin(index)], 5_000).witness_pad(15_000).build();
+            assert!(rig.broadcast(&[&junk]));
+            assert!(rig.saved.stats().bytes <= 60_000);
+            let confirmed = if index % 2 == 0 { junk } else { spend(&[coin(index)], 0).build() };
+            rig.reorganize(0, &[vec![confirmed]]);
+            if rig.log.is_some() { rig.commit() } else { rig.settle() }
+        }
+        rig.reorganize(20, &vec![Vec::new(); 21]);
+        rig.settle();
+        assert_eq!(rig.state(&justice), Some(Pooled), "the large ones made way");
+    }
+}
+
+#[test]
+fn a_call_reads_no_record_that_only_shares_its_parent() {
+    let (mut rig, (payout, spends)) = (Rig::new(Limits::default()), payout());
+    spends.iter().for_each(|tx| _ = rig.submit(&[&payout, tx]).unwrap());
+    rig.mine(&Vec::from_iter([&payout].into_iter().chain(&spends[1..])));
+    // Reading any of them would now fail the call.
+    rig.disk.apply(rig.disk.records().into_keys().map(|key| (key, None)));
+    let (txs, by_courier) = (vec![payout], true);
+    let reply = rig.answer(Request::Submit(Submission { txs, max_feerate: None, by_courier }));
+    assert_eq!(reply.refusal(), None);
 }

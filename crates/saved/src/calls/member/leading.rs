@@ -165,7 +165,10 @@ impl Calls {
             }
         };
         let touched = draft.relations.ends.iter().chain(&draft.relations.repeats);
-        let changing = Vec::from_iter(touched.map(|old| old.serial));
+        // A remainder and an ending of its record must not pass each other on the way to the log.
+        let wholes = reconciler.records.catalog.wholes_of(&draft.body.record);
+        let wholes = wholes.map(|(_, whole)| whole.serial).filter(|serial| serial.is_logged());
+        let changing = Vec::from_iter(touched.map(|old| old.serial).chain(wholes));
         if !call.position.is_parked()
             && changing.iter().any(|serial| reconciler.log_requests.changing.contains(serial))
         {
@@ -191,7 +194,7 @@ impl Calls {
         record_state.logged_rung = record_state.logged_rung.max(record_state.progress.shown);
         let records = [(body, record_state)].into_iter().chain(remainders).collect();
         let Some(index) = self.propose(LogEntry::Save { records, ends }, cx) else {
-            let is_pooled = matches!(then, Then::Admit(_) | Then::Climb(..));
+            let is_pooled = matches!(then, Then::Admit(..) | Then::Climb(..));
             return Err(if is_pooled { Reply::Undecided } else { Reply::NotLeader }.into());
         };
         self.writing.add(&[size]);
@@ -256,7 +259,7 @@ impl Calls {
             records
                 .catalog
                 .slot_of(*serial)
-                .is_some_and(|slot| records.catalog.is_buried(slot, cx.agreed_height))
+                .is_some_and(|slot| records.catalog.may_expire(slot, cx.agreed_height))
         };
         let due = Vec::from_iter(due.filter(is_buried));
         if !due.is_empty() && self.propose(LogEntry::Expire(due.clone()), cx).is_none() {

@@ -1,0 +1,24 @@
+//! A record that takes a transaction over from another keeps the better of their witnesses.
+//!
+//! Anybody who knows a transaction may be able to pad its witness, and a pool or a block may hold that twin.
+//! The record is then the only copy of the light one.
+
+use ferro_chain::Tx;
+
+use crate::context::Context;
+use crate::record::Record;
+
+/// Gives `record` each witness of `other` that is lighter than its own, and known to be valid. Returns
+/// whether there was any.
+pub(super) fn keep_lighter(record: &mut Record, other: &Record, cx: &Context<'_>) -> bool {
+    let is_lighter =
+        |tx: &Tx| record.find(&tx.txid()).is_some_and(|own| tx.weight() < own.weight());
+    if !other.all_txs().any(is_lighter) {
+        return false;
+    }
+    let offered = Vec::from_iter(other.all_txs().cloned());
+    let mut proven = cx.pool.sendable(&offered, other.is_verified, cx.chain);
+    proven.retain(is_lighter);
+    record.take_witnesses(&proven);
+    !proven.is_empty()
+}

@@ -1,0 +1,91 @@
+//! A saved package that only a full pool keeps out is replaced by the same rules as a pooled one.
+
+use super::*;
+use crate::{LadderSubmission, Submitter, Test};
+
+impl Rig {
+    /// Makes it a relay whose builders take 2 sat/vB. If it `is_full`, its own pool wants 100.
+    fn into_relay(mut self, is_full: bool) -> Self {
+        self.going_price = Some(FeeRate::new(2, 1));
+        if is_full {
+            self.pool = Self::new(Limits { max_vbytes: 20_000, ..Limits::default() }).pool;
+            for index in 100..130 {
+                self.relay(&[&spend(&[coin(index)], 100_000 + 2_000 * u64::from(index - 100))
+                    .pad(900)
+                    .build()]);
+            }
+        }
+        self
+    }
+
+    /// The refusal that a test and then a submission both give.
+    fn refusal_of(&mut self, txs: &[&Tx]) -> Option<Refusal> {
+        let (max_feerate, submitter) = (None, Submitter::Wallet);
+        let test = Test { txs: txs.iter().copied().cloned().collect(), max_feerate, submitter };
+        self.with(|saved, cx| saved.handle_test(CallId(0), test, cx));
+        let (tested, call) = (self.replies.remove(&CallId(0)).unwrap(), self.send(txs));
+        assert_eq!(tested.refusal(), self.reply(call).refusal());
+        tested.refusal().cloned()
+    }
+}
+
+#[test]
+fn a_rival_of_a_kept_out_record_gets_the_verdict_of_a_pool_with_room() {
+    let (parent, saved) = rescue(9_000, 1);
+    let rivals = [
+        vec![Utxo::anchor_of(&parent), coin(1)],
+        vec![Utxo::anchor_of(&parent), coin(2), coin(3)],
+        vec![Utxo::of(&parent, 0)],
+    ];
+    for (coins, fee_sat) in
+        rivals.iter().flat_map(|coins| [10, 4_000, 9_001].map(|fee_sat| (coins, fee_sat)))
+    {
+        let rival = |fee_sat| spend(coins, fee_sat).version(3).build();
+        let lone = || Rig::new(Limits::default());
+        let rigs =
+            [lone().into_relay(false), lone().into_relay(true), Rig::leader().into_relay(true)];
+        let [with_room, full, member] = rigs.map(|mut rig| {
+            assert_eq!(rig.refusal_of(&[&parent, &saved]), None);
+            assert_eq!(rig.pool.contains(&saved.txid()), rig.pool.len() == 2);
+            let refusal = rig.refusal_of(&[&parent, &rival(fee_sat)]).expect("it pays too little");
+            let enough_sat = fee_sat + refusal.shortfall_sat.unwrap();
+            assert!(rig.refusal_of(&[&parent, &rival(enough_sat - 1)]).is_some());
+            assert_eq!(rig.refusal_of(&[&parent, &rival(enough_sat)]), None);
+            (refusal.conflicts, enough_sat)
+        });
+        assert_eq!([&full, &member], [&with_room; 2]);
+    }
+}
+
+#[test]
+fn a_ladder_starts_on_a_rung_that_replaces_a_kept_out_record() {
+    let mut rig = Rig::new(Limits::default()).into_relay(true);
+    let payment = |fee_sat| spend(&[coin(0)], fee_sat).build();
+    rig.submit(&[&payment(2_000)]).unwrap();
+    let mut verdict = |fees_sat: [u64; 3]| {
+        let (parents, children) = (Vec::new(), fees_sat.map(payment).to_vec());
+        let ladder = LadderSubmission { parents, children, deadline_height: 100 };
+        let Reply::Ladder(Ok(answer)) = rig.answer(Request::Ladder(ladder)) else { panic!() };
+        (answer.rung, answer.verdict.is_ok())
+    };
+    assert_eq!(verdict([500, 1_000, 2_001]), (2, false));
+    assert_eq!(verdict([2_001, 3_000, 4_000]), (1, true));
+    assert_eq!(*rig.status(payment(2_001).txid()).unwrap().txids, [payment(3_000).txid()]);
+}
+
+#[test]
+fn a_bump_of_one_kept_out_child_keeps_the_help_of_the_other() {
+    let mut rig = Rig::new(Limits::default());
+    rig.settings.couriers_all = true;
+    rig.restart();
+    let mut rig = rig.into_relay(true);
+    let parent = spend(&[coin(0)], 0).outputs(2).pad(1_000).build();
+    let child = |vout, fee_sat| spend(&[Utxo::of(&parent, vout)], fee_sat).build();
+    rig.submit(&[&parent, &child(0, 3_000)]).unwrap();
+    rig.submit(&[&parent, &child(1, 9_000)]).unwrap();
+    rig.going_price = Some(FeeRate::new(20, 1));
+    let refusal = rig.status(child(0, 3_000).txid()).unwrap().refusal.unwrap();
+    let enough_sat = 3_000 + refusal.shortfall_sat.unwrap();
+    assert!(rig.refusal_of(&[&parent, &child(0, enough_sat - 1)]).is_some());
+    assert_eq!(rig.refusal_of(&[&parent, &child(0, enough_sat)]), None);
+}

@@ -1,0 +1,99 @@
+//! What can still confirm of a conflicted record lasts exactly as long as its wallet wants the record.
+
+use super::*;
+
+/// A parent, a child with a fee coin, and another spend of that coin.
+fn family() -> [Tx; 3] {
+    let parent = spend(&[coin(0)], 1_000).outputs(2).build();
+    let child = spend(&[Utxo::of(&parent, 0), coin(1)], 2_000).build();
+    [parent, child, spend(&[coin(1)], 0).build()]
+}
+
+impl Rig {
+    /// It asks for no status, since that would judge the record.
+    fn offers_after_a_restart(&mut self, tx: &Tx) -> bool {
+        self.restart_and_settle();
+        self.pool.contains(&tx.txid())
+    }
+
+    /// Adds a block with `conflict`, and enough others to bury it. It does no work.
+    fn bury(&mut self, conflict: &Tx) {
+        let mut blocks = vec![Vec::new(); 150];
+        blocks[0].push(conflict.clone());
+        self.reorganize(0, &blocks);
+    }
+
+    fn abandon_now(&mut self, tx: &Tx) {
+        assert!(matches!(self.answer(Request::Abandon(tx.txid())), Reply::Abandoned(Ok(()))));
+    }
+}
+
+#[test]
+fn a_conflict_that_is_read_while_catching_up_leaves_a_remainder() {
+    for is_buried in [false, true] {
+        let (mut rig, [parent, child, conflict]) = (Rig::new(Limits::default()), family());
+        rig.submit(&[&parent, &child]).unwrap();
+        if is_buried {
+            rig.bury(&conflict)
+        } else {
+            rig.reorganize(0, &[vec![conflict]])
+        }
+        while rig.saved.reconciler.scanner.is_reading() {
+            rig.with(|saved, cx| {
+                cx.is_ready = false;
+                saved.handle_timeout(cx);
+            });
+        }
+        rig.settle();
+        assert_eq!(rig.saved.stats().pooled, 1);
+        assert!(rig.offers_after_a_restart(&parent));
+    }
+}
+
+#[test]
+fn an_abandoned_bump_gives_back_the_parent_of_a_conflicted_record() {
+    for order in [
+        "bump abandon conflict",
+        "bump conflict abandon",
+        "conflict bump abandon",
+        "bump bury abandon",
+    ] {
+        let (mut rig, [parent, child, conflict]) = (Rig::new(Limits::default()), family());
+        let bump = spend(&[Utxo::of(&parent, 0), coin(2)], 9_000).build();
+        rig.submit(&[&parent, &child]).unwrap();
+        for step in order.split(' ') {
+            match step {
+                "bump" => _ = rig.submit(&[&parent, &bump]).unwrap(),
+                "abandon" => rig.abandon_now(&bump),
+                "conflict" => rig.mine(&[&conflict]),
+                _ => rig.bury(&conflict),
+            }
+            rig.settle();
+        }
+        assert_eq!(rig.saved.stats().pooled, 1, "{order}");
+        assert!(rig.offers_after_a_restart(&parent), "{order}");
+    }
+}
+
+#[test]
+fn a_repeat_hides_no_remainder_from_an_abandonment() {
+    let (mut rig, [parent, child, conflict]) = (Rig::new(Limits::default()), family());
+    rig.submit(&[&parent, &child]).unwrap();
+    rig.mine(&[&conflict]);
+    rig.reorganize(1, &[vec![], vec![]]);
+    rig.settle();
+    rig.submit(&[&parent, &child]).unwrap();
+    rig.abandon_now(&child);
+    assert!(!rig.offers_after_a_restart(&parent));
+}
+
+#[test]
+fn a_group_logs_the_remainder_before_it_buries_the_record() {
+    let (mut rig, [parent, child, conflict]) = (Rig::leader(), family());
+    rig.send(&[&parent, &child]);
+    rig.commit();
+    rig.bury(&conflict);
+    (0..4).for_each(|_| rig.commit());
+    let stats = rig.saved.stats();
+    assert_eq!((stats.pooled, stats.conflicted, stats.parked), (1, 0, 0));
+}
