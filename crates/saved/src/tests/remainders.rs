@@ -186,7 +186,9 @@ fn strangers_fill_only_their_own_quota() {
     let payment = |index, fee_sat| spend(&[coin(index)], fee_sat).build();
     let saved = (0..).take_while(|index| rig.submit_as_stranger(&[&payment(*index, 500)]).is_ok());
     assert!((10..20).contains(&saved.count()));
-    let bumps = (1..).take_while(|nth| rig.submit_as_stranger(&[&payment(0, nth * 1_000)]).is_ok());
+    // Each is larger than the last by about one record.
+    let bump = |nth: usize| spend(&[coin(0)], nth as u64 * 10_000).witness_pad(nth * 250).build();
+    let bumps = (1..10).take_while(|nth| rig.submit_as_stranger(&[&bump(*nth)]).is_ok());
     assert!((2..7).contains(&bumps.count()), "bumps have a quarter more");
     assert_eq!(rig.saved.stats().open_bytes, 0);
     rig.submit(&[&payment(50, 500)]).unwrap();
