@@ -1,21 +1,26 @@
 # armed-record-forgets-a-parent-that-was-pooled
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of saved records
 - **Cases:** `armed_record_of_a_once_pooled_parent_fires_a_block_late`, `armed_record_of_a_once_pooled_parent_never_ends`
-- **Tests:** none
-
-## Known issue
-
-It fires a block late, or never ends.
+- **Tests:** `it_fires_as_soon_as_a_parent_returns_that_was_pooled_at_its_arming`, `it_ends_with_its_channel_although_its_parent_was_pooled_at_its_arming`
 
 ## How it showed
 
-- **Steps, one:** Submit a commitment, then arm its timelocked sweep with `funding`. The partner's commitment confirms. Make 150 blocks. **Expected:** -5. **Got:** `armed`. It keeps its quota.
-- **Steps, two:** Arm a justice whose fee coin is the wallet's own pooled change. Stop the node. The cheat confirms. Start the node. It pools the change again. **Expected:** The justice reaches the builder. **Got:** `armed` after 15 s, with one parent confirmed and the other pooled. It waits for the next block.
+A record was armed while one of its parents was pooled. If that parent left the pool and came back, the record fired a block late. If it never came back, the record never ended.
 
 ## Cause
 
-`awaited` has only the parents that were missing at arming (`watch/armed.rs:80`). Only those are indexed (`watch/row.rs:157`), and only those count in `lacks_parent` (`watch/armed.rs:182`). Any other gets an alarm at the next block (`watch/armed.rs:104`). At a start, rows are checked before records are offered (`lib.rs:300`). Lines are those of 5c6418f6.
+Only the parents that were missing at the arming were looked for, and only they counted as missing later.
+
+## Fix
+
+Each check looks at all parents. A row that lacks one listens for it in memory, and every start checks such a row again.
+
+Putting those parents in the index was rejected. It allows 4,096 rows for one txid, and a tower may take all its fee coins from one transaction.
+
+## Cost
+
+One more lookup for each transaction that enters the pool, while any row listens. It was not measured.

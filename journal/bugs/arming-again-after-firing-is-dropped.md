@@ -1,22 +1,26 @@
 # arming-again-after-firing-is-dropped
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of saved records
 - **Cases:** `arming_again_keeps_the_old_deadline`, `arming_again_keeps_a_bad_witness`
-- **Tests:** none
-
-## Known issue
-
-An acknowledged deadline or good witness is thrown away.
+- **Tests:** `arming_again_after_the_firing_gives_the_new_deadline`, `arming_a_submitted_ladder_gives_the_new_deadline`, `arming_again_after_the_firing_mends_a_bad_witness`, `arming_again_keeps_the_old_deadline`, `arming_again_keeps_a_bad_witness`
 
 ## How it showed
 
-- **Steps, one:** Arm a ladder with `blocks` 100. Confirm the cheat. Arm it again with `blocks` 4. The answer is `success`. Make two blocks.
-- **Expected:** It is pooled. **Got:** The good witness is deleted. The record stays `waiting` with `mempool-script-verify-flag-failed`.
-- **Steps, two:** Arm a justice with a bad signature. Confirm the cheat. The status shows the bad signature. Arm the same transaction with a good one. The answer is `success`.
+A ladder that had fired was armed again with 4 blocks in place of 100. The call succeeded, and the deadline stayed. A good witness was thrown away in the same way, and the bad one kept.
 
 ## Cause
 
-`save_and_offer` returns at once if a wanted record has the same txids (`calls/firing.rs:133`). `is_settled` takes that older record for the row's successor (`calls/firing.rs:60`), so the row is deleted. Lines are those of 5c6418f6.
+A firing did nothing if any wanted record had the same txids, and took that record for the row's successor.
+
+## Fix
+
+A fired record keeps the stamp of its arming. Only a copy of that call or a later one is a row's successor. An earlier copy is replaced by the code that imports use, which keeps its ancestors, its rung and its proven witnesses. That covers a copy that was submitted, too. A group adopts a fired record exactly if its call is later than the logged copy's.
+
+The new `blocks` count from the same block as the old ones.
+
+## Cost
+
+A fired record is 17 bytes longer, under a new tag. See [the design](../stamped-rows.md).

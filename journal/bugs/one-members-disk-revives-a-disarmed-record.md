@@ -1,22 +1,26 @@
 # one-members-disk-revives-a-disarmed-record
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, crash or hang
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `one_members_damage_revives_no_disarmed_record`, `one_members_old_disk_revives_no_disarmed_record`
-- **Tests:** none
-
-## Known issue
-
-At all three members.
+- **Tests:** `a_member_s_old_disk_is_not_handed_over_again`
 
 ## How it showed
 
-- **Steps:** A lone node arms a justice. It forms a group with two empty nodes. Wait for `parked: 0`. Call `abandonarmed` at the gateway. All three say -5. Save 3 MB of other packages. Stop the first member, flip a bit in an unrelated old record, and start it. Or give it its disk from before the group.
-- **Expected:** -5, as when the justice was armed through the gateway.
-- **Got:** `armed` at all three members, which are all healthy. The builder gets it when the parent confirms.
+A lone node armed a justice and then formed a group, where the justice was abandoned. That member came back with a flipped bit, or with its old disk. The justice was `armed` again at all three.
 
 ## Cause
 
-The member's own rows come back. A salvage believes no single deletion (`crates/store/src/saved/salvage.rs:131`), and an old disk never had them. `is_needless` (`crates/saved/src/watch/adoption.rs:111`) drops such a row only if the log has a copy or a tombstone. `abandonarmed` leaves none if all members are up (`crates/saved/src/disarming.rs:3`). So the leader adopts the row again. This is not `unrelated-damage-revives-a-disarmed-record`, which is a lone node's, and its cure would not mend the old disk. Lines are those of 5c6418f6.
+The member's own rows came back, and the leader adopted whatever the log lacked. Nothing said that they had been handed over before, or removed since.
+
+## Fix
+
+A member drops an own row that a tombstone covers. And once every member has handed over, the log gets a row that names the member's store. After that, the store's older rows are dropped, even if their tombstones have been forgotten. Neither kind fires or shows as armed meanwhile. See [the design](../stamped-rows.md).
+
+Ordinary records do not go by that row. An import keeps its old stamp, so it could not be told from a record that had been handed over. Their endings protect them, until the quota for ended records forgets those.
+
+## Cost
+
+One more entry of the log for each member that brings rows.

@@ -1,22 +1,24 @@
 # restore-revives-an-ended-armed-record
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, crash or hang
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `restore_to_an_empty_node_keeps_an_armed_ladder_superseded`, `restore_keeps_abandonpackage_of_an_armed_record`, `restore_keeps_abandonarmed`, `import_does_not_revive_an_abandoned_armed_record`
-- **Tests:** none
-
-## Known issue
-
-What was abandoned or superseded fires after a restore.
+- **Tests:** `what_was_removed_stays_so_whatever_the_order_of_backups`, `a_bump_ends_an_armed_ladder_at_once_and_in_every_restore_until_it_is_armed_again`, `an_old_backup_undoes_no_later_terms`, `only_the_oldest_tombstones_are_forgotten`, `restore_to_an_empty_node_keeps_an_armed_ladder_superseded`, `restore_keeps_abandonpackage_of_an_armed_record`, `restore_keeps_abandonarmed`, `import_does_not_revive_an_abandoned_armed_record`
 
 ## How it showed
 
-- **Steps, one:** Arm a timelocked ladder. Submit a package of 20,000 sat that spends the same coin. Back up, and restore to an empty node. Let the lock end.
-- **Expected:** Both stay ended. **Got:** The ordinary one does. The justice is `armed` again, and goes to the builder when its parent confirms. That holds for `abandonarmed`, and for `abandonpackage`, whose tombstone is still on the disk.
-- **Steps, two:** Arm a justice, and save an ordinary package. Back up. Abandon both. Damage a later, unrelated record, so that every ending is intact. Restore, without `--merge`.
+An abandoned justice was `armed` again after a restore, and reached the builder. A superseded ladder fired at a restored node, and outbid the package that had ended it.
 
 ## Cause
 
-An armed record's export has no stamp (`crates/saved/src/watch/export.rs:76`). Its import is a new arming (`:107`, `crates/daemon/src/rpc/methods/copies.rs:207`). A backup lists armed records last, so each counts as later than every bump and abandonment (`crates/saved/src/calls/firing.rs:86`). Lines are those of 5c6418f6.
+A backup's rows had no stamps, so each import was a new call. `abandonarmed` and `unwatchoutpoints` left nothing behind.
+
+## Fix
+
+A backup keeps each row's stamp, and every removal leaves a stamped tombstone, which backups hold too. An import takes effect only if no later row or tombstone is there, in whatever order the lines come. See [the design](../stamped-rows.md).
+
+## Cost
+
+A new format, and a new kind of entry in backups. Only the latest 1,048,576 tombstones are kept. A backup of 5c6418f6 has no stamps: its rows yield to every row and tombstone, but still count as later than the ordinary records.

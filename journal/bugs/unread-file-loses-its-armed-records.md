@@ -1,22 +1,26 @@
 # unread-file-loses-its-armed-records
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `unread_file_gives_back_its_armed_records`
-- **Tests:** none
-
-## Known issue
-
-New rows take the keys of intact ones.
+- **Tests:** `new_rows_do_not_take_the_keys_of_unread_files`
 
 ## How it showed
 
-- **Steps:** Watch and arm ten channels, and save packages until there is a second file. Start while the first file gives EIO. Watch and arm ten other channels. Mend the disk, and restart.
-- **Expected:** All twenty channels. The first ten do come back if nothing was armed meanwhile.
-- **Got:** The file is read again, and its ordinary packages are back. Its ten armed records and ten watches are gone. Nothing says so, beyond the mark `incomplete` that the control has too. The file now ends in `.damaged`, which the manual says may be deleted.
+A file could not be read at one start, and ten new channels were armed and watched. When the file was read again, its own ten were gone.
 
 ## Cause
 
-A row's key is its slot, and a new row takes the lowest free slot (`crates/saved/src/watch/draft.rs:74`, `:197`). The unread rows' slots look free. At the recall the later value of each key wins (`crates/store/src/saved/salvage.rs:132`). Packages are safe, since their serials are never used again. So each new row destroys one old row. Lines are those of 5c6418f6.
+A row's key is its slot, and a new row took the lowest free one. The unread rows' slots looked free, and the later value of each key won.
+
+## Fix
+
+Each salvage raises a stored floor, below which no new row goes, by more than 2²⁷ slots. The sets of slots have pages, so the gap costs almost no memory. If a wallet has added a row again meanwhile, the later copy stays.
+
+Never using a slot twice at all was rejected: slots have 32 bits, and a busy tower would run out within months. A slot is used again only after this store has removed its row.
+
+## Cost
+
+The floor wraps round after ten salvages or more. If the floor is lost together with all the rows above it, only a random offset, one of 2²⁵, keeps the new rows apart from those. Both are by reasoning.
