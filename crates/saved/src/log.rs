@@ -23,6 +23,11 @@ pub trait Log {
     /// Which records this member must show to nobody for now, since the log may have ended them.
     fn restraint(&self) -> Restraint;
 
+    /// Whether another member is known to judge by a better tip.
+    fn lacks_block(&self) -> bool {
+        false
+    }
+
     /// Whether no member has records of its own that the log has yet to adopt.
     fn is_complete(&self) -> bool;
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::{Tx, Txid};
 
-use super::catalog::Entry;
+use super::catalog::{Entry, State};
 use super::context::Context;
 use super::disk::format::Serial;
 use super::record::{PackageId, Timestamp};
@@ -45,10 +45,17 @@ impl LogRequests {
         cx: &Context<'_>,
     ) -> usize {
         let highest = known.max(entry.logged_rung.into());
+        // One that is late for a block would outbid what that has ended, or pay for what it has confirmed.
+        let Some(log) = cx.log.as_ref().filter(|log| !log.lacks_block()) else {
+            return wanted.min(highest);
+        };
+        // Firing needs no leader, and a ladder's first rung is no climb.
+        let is_firing = entry.was_armed && entry.is_parked() && entry.state == State::Unjudged;
+        if log.leader().is_none() {
+            return if is_firing && highest == 0 { wanted } else { wanted.min(highest) };
+        }
         // The ending of a ladder from before the group may be at a member that has yet to hand it in.
-        let can_ask = cx.log.as_ref().is_some_and(|log| {
-            log.leader().is_some() && log.is_caught_up() && (entry.is_of_group || log.is_complete())
-        });
+        let can_ask = log.is_caught_up() && (entry.is_of_group || log.is_complete());
         if wanted > highest && can_ask && entry.serial.is_logged() {
             self.climbs.insert(entry.serial, wanted as u8);
         }

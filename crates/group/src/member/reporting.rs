@@ -10,7 +10,7 @@ use crate::fitness::Merit;
 use crate::log::Position;
 use crate::message::Report;
 use crate::sessions::Other;
-use crate::{GroupRole, GroupStatus, GroupTrouble, MemberStatus};
+use crate::{Fitness, GroupRole, GroupStatus, GroupTrouble, MemberStatus};
 
 /// An election is no trouble, unless it takes this long.
 const LEADERLESS_ALLOWED: Duration = Duration::from_secs(1);
@@ -24,6 +24,18 @@ impl Member {
     /// Whether member `id` is this one, or has spoken lately.
     pub fn is_linked(&self, id: NodeId) -> bool {
         id == self.me || self.sessions.heard(self.now).any(|(other, _)| other == id)
+    }
+
+    /// Whether a member that can judge has a tip with more work than this one's.
+    pub fn lacks_block(&self) -> bool {
+        let mut judges =
+            self.sessions.heard(self.now).filter(|(_, other)| other.merit >= Merit::Ready);
+        judges.any(|(_, other)| other.work > self.appraisal.fitness.work)
+    }
+
+    /// Says that the node's tip has moved. The others hear of it before any entry that is judged from there.
+    pub fn set_work(&mut self, work: u64) {
+        self.set_fitness(Fitness { work, ..self.appraisal.fitness });
     }
 
     /// The members that are not known to have applied `index` on their disks.

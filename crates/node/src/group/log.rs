@@ -31,6 +31,10 @@ impl Log for Group {
         self.member.restraint()
     }
 
+    fn lacks_block(&self) -> bool {
+        self.member.lacks_block()
+    }
+
     fn is_complete(&self) -> bool {
         self.member.is_log_complete()
     }

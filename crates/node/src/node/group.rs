@@ -27,7 +27,9 @@ impl Node {
         let now = self.clock.now;
         let is_due = self.group.as_ref().is_some_and(|group| group.member.poll_timeout() <= now);
         let fitness = is_due.then(|| self.fitness());
+        let work = self.tip_work();
         if let Some(group) = &mut self.group {
+            group.member.set_work(work);
             group.tick(fitness, self.peers.is_active(), &mut self.outbox, now);
         }
     }
@@ -62,13 +64,16 @@ impl Node {
         self.group.as_mut().ok_or(ResumeError::NoGroup)?.member.resume()
     }
 
+    fn tip_work(&self) -> u64 {
+        self.chain.tree()[self.chain.tip_id()].chainwork()
+    }
+
     fn fitness(&self) -> Fitness {
-        let work = self.chain.tree()[self.chain.tip_id()].chainwork();
         Fitness {
             is_ready: self.is_ready(),
             hears_outside: !self.readiness.is_stale(&self.situation()),
             has_offered: self.saved.has_offered(),
-            work,
+            work: self.tip_work(),
         }
     }
 }

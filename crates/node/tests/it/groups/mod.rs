@@ -1,5 +1,6 @@
 //! A builder and a group of three, judged by the replies and by what the builder is shown.
 
+mod climbing;
 mod failed_reads;
 mod returns;
 mod slow_links;
@@ -30,7 +31,7 @@ impl Group {
         }
         let mut group = Self { rig: Rig::new(settings, seed) };
         group.rig.delay = Duration::from_millis(1);
-        group.rig.group_delay = Duration::from_millis(20);
+        group.rig.group_delay = Some(Duration::from_millis(21));
         group.run_ms(15_000);
         group.mine(Vec::new());
         group
@@ -67,8 +68,7 @@ impl Group {
     }
 
     fn submit(&mut self, tx: &Tx) -> bool {
-        let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true };
-        matches!(self.call_leader(Call::Submit(submission)), SavedReply::Judged(Ok(_)))
+        matches!(self.call_leader(package(tx)), SavedReply::Judged(Ok(_)))
     }
 
     fn arm(&mut self, arming: Arming) {
@@ -101,6 +101,10 @@ fn spend(coin: Utxo, fee_sat: u64) -> Tx {
 
 fn rungs_on(coin: &Utxo) -> Vec<Tx> {
     (0..8).map(|rung| spend(coin.clone(), 1_000 << rung)).collect()
+}
+
+fn package(tx: &Tx) -> Call {
+    Call::Submit(Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true })
 }
 
 fn ladder(rungs: &[Tx], deadline_height: u32) -> Call {

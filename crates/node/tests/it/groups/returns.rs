@@ -63,7 +63,7 @@ fn a_member_that_wakes_shows_no_rung_of_an_ended_ladder() {
         while rig.turn(end).is_some() {}
     };
     let wake = |rig: &mut Rig, host: usize| {
-        (rig.hosts[host].is_paused, rig.group_delay) = (false, Duration::from_millis(100));
+        (rig.hosts[host].is_paused, rig.group_delay) = (false, Some(Duration::from_millis(101)));
     };
     assert_eq!(rung_after(pause, wake), Some(0));
 }

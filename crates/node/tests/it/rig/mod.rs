@@ -54,8 +54,8 @@ pub struct Rig {
     pub pauses_of_hosts: usize,
     /// How long a message between hosts takes.
     pub delay: Duration,
-    /// How much longer one of a group's log takes, and how long each of its bytes fills the link.
-    pub group_delay: Duration,
+    /// The same for a group's log, if that differs, and how long each of its bytes fills the link.
+    pub group_delay: Option<Duration>,
     pub group_byte_time: Duration,
     busy_until: BTreeMap<End, Moment>,
     /// Replies that nobody has taken yet, oldest first.
@@ -150,7 +150,7 @@ impl Rig {
             liar: None,
             pauses_of_hosts: 0,
             delay: Duration::ZERO,
-            group_delay: Duration::ZERO,
+            group_delay: None,
             group_byte_time: Duration::ZERO,
             busy_until: BTreeMap::new(),
             replies: VecDeque::new(),
@@ -428,7 +428,7 @@ impl Rig {
         let bytes = if let GroupMessage::Part { bytes, .. } = message { bytes.len() } else { 0 };
         let busy_until = self.busy_until.entry(end).or_default();
         *busy_until = self.now.max(*busy_until) + self.group_byte_time * bytes as u32;
-        *busy_until + self.delay + self.group_delay
+        *busy_until + self.group_delay.unwrap_or(self.delay)
     }
 
     fn dial(&mut self, from: End, callee: Contact) {
