@@ -133,7 +133,7 @@ pub async fn template(group: &Group, call: &Call) -> Outcome {
 /// Gives a call that makes a block to one member after another, until one is a builder. A builder on
 /// another tip would only make a fork.
 pub async fn build(group: &Group, call: &Call) -> Outcome {
-    let mut outcome = Err(no_member(group));
+    let (mut outcome, mut refusers) = (Err(no_member(group)), 0);
     for member in group.view(View::best_first) {
         if timeout(group.silence(), group.until(|view| view.is_on_tip(member))).await.is_err() {
             continue;
@@ -144,8 +144,14 @@ pub async fn build(group: &Group, call: &Call) -> Outcome {
             _ => return Err(Code::Database.because("The block may have been made")),
         }
         if !has_code(&outcome, Code::Misc) {
-            break;
+            return outcome;
         }
+        refusers += 1;
+    }
+    if refusers > 0 && refusers < group.count() {
+        return Err(
+            Code::NotReady.because("A node that is down or on another tip may be a builder")
+        );
     }
     outcome
 }
@@ -255,6 +261,10 @@ async fn ask(
         }
         view.show([before, after], floor)
     });
+    if after.chainwork > floor {
+        // The leader's tip may now be below what has been shown, and so no longer be the gateway's.
+        group.update(member, |_| {});
+    }
     Ok(may_show.then_some(answers))
 }
 

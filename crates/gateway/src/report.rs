@@ -118,6 +118,7 @@ fn troubles(url: &str, member: &MemberHealth) -> Vec<String> {
         Health::Recovering => "is catching up with the group's log",
         Health::OffTip => "is not on the best tip",
         Health::Adrift if warnings.is_empty() => "knows no leader",
+        Health::InStep if !member.is_streaming => "gives the gateway no events",
         _ => return warnings,
     };
     warnings.insert(0, format!("{url} {state}"));

@@ -35,7 +35,15 @@ async fn read_stream(gateway: &Gateway, member: usize) -> Result<(), CallError> 
     group.update(member, |standing| standing.is_streaming = true);
     loop {
         let (_, event): (_, Value) = stream.next().await?;
-        let height = event["height"].as_u64();
+        let (height, lapse) = (event["height"].as_u64(), 2 * group.silence());
+        // During an election, the member that seems to know best may be frozen or cut off. So the events of one
+        // that has just lost its leader are kept until it is clear which of them is on its own.
+        let is_clear = |view: &View| {
+            counts(view, member, &event, lapse) || !view.all[member].was_in_step_within(lapse)
+        };
+        if !group.view(is_clear) {
+            _ = timeout(lapse, group.until(is_clear)).await;
+        }
         if let Some(height) = height {
             // The gateway may only be late for the block. A member that stays off the tip is no longer heard.
             let is_settled =
@@ -49,7 +57,7 @@ async fn read_stream(gateway: &Gateway, member: usize) -> Result<(), CallError> 
                 }
             }
         }
-        if group.view(|view| counts(view, member, &event, 2 * group.silence())) {
+        if group.view(|view| counts(view, member, &event, lapse)) {
             if height.is_some() {
                 group.note(|view| view.tip.map(|tip| view.show([tip; 2], tip.chainwork)));
             }

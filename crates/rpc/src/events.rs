@@ -33,7 +33,7 @@ pub const PIECE_BYTES: usize = 256 << 10;
 const TURN_BYTES: usize = 32 << 10;
 const TURN_EVENTS: usize = 256;
 /// A stream that has had nothing to say for this long sends a comment, so that proxies keep it open.
-const KEEP_ALIVE: Duration = Duration::from_secs(15);
+pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(15);
 
 /// Text that is written only as it is needed.
 pub type Pieces = Box<dyn Iterator<Item = Bytes> + Send>;

@@ -4,8 +4,8 @@
 //! place in that story. An event is an echo only if the story has it after that place. Whatever a node
 //! tells after news of its own is therefore news too, and so the last word is never dropped.
 //!
-//! A node that has yet to tell of a call that ended the package only has stale news of it. It may die before
-//! it takes that back.
+//! A node that has yet to tell of a call that ended the package, or of a block that settled it, only has stale news
+//! of it. It may die or be cut off before it takes that back.
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
@@ -20,6 +20,8 @@ const MAX_REMEMBERED: usize = 1 << 18;
 /// An ending may die with its node, so what blocks and ladders do is told all the same.
 const VOIDED_BY_ENDING: [&str; 5] =
     ["displaced", "waiting", "restored", "delivered", "builder-refused"];
+/// These say that a package is open. After a block, only `revived` may be the first to.
+const VOIDED_BY_BLOCK: [&str; 5] = ["saved", "displaced", "waiting", "restored", "climbed"];
 
 /// Recent events, and which nodes are past each.
 #[derive(Default)]
@@ -38,6 +40,8 @@ struct Entry {
     tellers: u32,
     /// Whether a call ended the package here.
     is_ending: bool,
+    /// Whether a block confirmed or conflicted it here.
+    is_settling: bool,
 }
 
 impl Echoes {
@@ -54,8 +58,13 @@ impl Echoes {
             return false;
         }
         let story = self.stories.entry(key).or_default();
+        let lacks_block = story.back().is_some_and(|last| last.is_settling && last.past & bit == 0);
+        if lacks_block && VOIDED_BY_BLOCK.iter().any(|name| event["event"] == *name) {
+            return false;
+        }
+        let is_settling = event["event"] == "confirmed" || event["event"] == "conflicted";
         let is_ending = event["event"] == "ended" && event["reason"] != "buried";
-        story.push_back(Entry { hash, past: 0, tellers: bit, is_ending });
+        story.push_back(Entry { hash, past: 0, tellers: bit, is_ending, is_settling });
         story.iter_mut().for_each(|entry| entry.past |= bit);
         self.by_age.push_back((now, key));
         true
@@ -186,6 +195,15 @@ mod tests {
             now
         ));
         assert!(echoes.note(1, &event("revived"), now) && echoes.note(1, &event("waiting"), now));
+    }
+
+    #[test]
+    fn a_node_that_lacks_the_block_does_not_reopen_a_confirmed_package() {
+        let (mut echoes, now) = (Echoes::default(), Instant::now());
+        let told =
+            [(0, "confirmed"), (1, "displaced"), (1, "saved"), (0, "revived"), (1, "waiting")];
+        let news = told.map(|(node, name)| echoes.note(node, &event(name), now));
+        assert_eq!(news, [true, false, false, true, true]);
     }
 
     #[test]

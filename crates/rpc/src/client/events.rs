@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
 use super::CallError;
+use crate::events::KEEP_ALIVE;
 
 /// A node's stream of server-sent events.
 #[derive(Debug)]
@@ -32,7 +34,9 @@ impl Events {
                 return Ok((id, serde_json::from_str(data)?));
             }
             self.searched = self.unread.len().saturating_sub(1);
-            let Some(Ok(frame)) = self.body.frame().await else {
+            // A server that has no events sends comments, so silence means that the connection is dead.
+            let frame = timeout(2 * KEEP_ALIVE, self.body.frame()).await;
+            let Some(Ok(frame)) = frame.map_err(|_| CallError::TimedOut)? else {
                 return Err(CallError::Unreachable("the stream ended".to_owned()));
             };
             self.unread.extend(&frame.into_data().unwrap_or_default()[..]);

@@ -164,13 +164,24 @@ impl Client {
 
     /// The body that a `GET` of `path` gives.
     pub async fn page(&self, path: &str) -> Result<Bytes, CallError> {
-        let url = format!("{}{}", self.url, path.trim_start_matches('/'));
-        Ok(self.send(Request::get(url), Vec::new()).await?.into_body())
+        Ok(self.send(self.get(path), Vec::new()).await?.into_body())
+    }
+
+    /// Calls may go to `/wallet/NAME`, as in Core. Pages are beside that.
+    fn get(&self, page: &str) -> Builder {
+        let (url, path) = (self.url.to_string(), self.url.path());
+        let origin = url.strip_suffix(path).unwrap_or(&url);
+        let prefix = path.split_once("/wallet/").map_or(path, |(prefix, _)| prefix);
+        Request::get(format!(
+            "{origin}{}/{}",
+            prefix.trim_end_matches('/'),
+            page.trim_start_matches('/')
+        ))
     }
 
     /// Opens `/events`, from just after `last_id` or else from now.
     pub async fn events(&self, last_id: Option<u64>) -> Result<Events, CallError> {
-        let request = Request::get(format!("{}events", self.url));
+        let request = self.get("events");
         let request =
             last_id.into_iter().fold(request, |request, id| request.header("last-event-id", id));
         let response = tokio::time::timeout(self.timeout, self.open(request, Vec::new())).await;
