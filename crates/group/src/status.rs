@@ -79,6 +79,8 @@ pub enum GroupTrouble {
     Stranger(NodeId),
     /// That member is silent, and may have records that the log lacks.
     Incomplete(NodeId),
+    /// That member is handing in records that the log lacks.
+    HandingIn(NodeId),
 }
 
 impl GroupTrouble {
@@ -92,6 +94,7 @@ impl GroupTrouble {
             Self::CannotApply => "group-cannot-apply",
             Self::Stranger(_) => "group-stranger",
             Self::Incomplete(_) => "group-incomplete",
+            Self::HandingIn(_) => "group-handing-in",
         }
     }
 }
@@ -122,6 +125,9 @@ impl fmt::Display for GroupTrouble {
                 f,
                 "no read is sure, because member {id} is silent and has not handed in its own records: start it, or an empty node with its key"
             ),
+            Self::HandingIn(id) => {
+                write!(f, "no read is sure until member {id} has handed in its own records")
+            }
             Self::Stranger(id) => write!(
                 f,
                 "member {id} has another list in [group], or the data directory of another group"

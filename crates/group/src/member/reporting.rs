@@ -9,7 +9,6 @@ use super::Member;
 use crate::fitness::Merit;
 use crate::log::Position;
 use crate::message::Report;
-use crate::sessions::Other;
 use crate::{Fitness, GroupRole, GroupStatus, GroupTrouble, MemberStatus};
 
 /// An election is no trouble, unless it takes this long.
@@ -116,10 +115,15 @@ impl Member {
             return Some(GroupTrouble::CannotApply);
         } else if self.now < self.leadership.led_at + LEADERLESS_ALLOWED {
             let roster = &self.log().header.roster;
-            let is_missed =
-                |other: &&Other| roster.has_unlogged(other.seat) && !self.is_linked(other.id);
-            let missed = self.sessions.others.iter().find(is_missed);
-            return self.leader().and(missed).map(|other| GroupTrouble::Incomplete(other.id));
+            let seats = self.members().into_iter().enumerate();
+            let owing = seats.filter_map(|(seat, it)| roster.has_unlogged(seat).then_some(it));
+            return self.leader().and(owing.min_by_key(|it| it.is_linked)).map(|member| {
+                if member.is_linked {
+                    GroupTrouble::HandingIn(member.id)
+                } else {
+                    GroupTrouble::Incomplete(member.id)
+                }
+            });
         }
         let present =
             Vec::from_iter(self.sessions.heard(self.now).chain([(self.me, self.report())]));

@@ -393,7 +393,7 @@ fn draft_import(
     cx: &Context<'_>,
 ) -> Result<PendingRecord, Stop> {
     let survey = import::survey((&import.body.record, import.record_state), reconciler, cx)?;
-    import::draft(import, &survey, reconciler, cx)
+    import::draft(import, &survey, false, reconciler, cx)
 }
 
 /// Each key is deleted twice, which tells a salvage that no later copy can have been lost.

@@ -72,9 +72,13 @@ fn survey_trusting(
 }
 
 /// The pool has no say: a client may have been told that the record is saved.
+///
+/// One that `is_parked` is saved even if it is buried here. Its member may keep records for longer, and hands
+/// it in until the log has it.
 pub(super) fn draft(
     Import { mut body, mut record_state }: Import,
     survey: &Survey,
+    is_parked: bool,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<PendingRecord, Stop> {
@@ -93,7 +97,10 @@ pub(super) fn draft(
     let (relations, state) =
         (survey.relations(catalog), settled_state(&body.record, &record_state, cx));
     let changes_others = relations.repeats.is_some() || !relations.ends.is_empty();
-    if !changes_others && catalog.would_be_buried(body.record.kind(), state, cx.agreed_height) {
+    if !is_parked
+        && !changes_others
+        && catalog.would_be_buried(body.record.kind(), state, cx.agreed_height)
+    {
         return stop(ImportOutcome::Buried);
     }
     if let Some(copy) = survey.copy {

@@ -2,6 +2,7 @@
 
 mod climbing;
 mod failed_reads;
+mod forming;
 mod returns;
 mod slow_links;
 

@@ -220,7 +220,13 @@ impl Calls {
         if body.record.after.is_none() {
             let survey = if is_parked { import::survey_own } else { import::survey };
             let survey = survey((&body.record, record_state), reconciler, cx)?;
-            return import::draft(Import { body, record_state }, &survey, reconciler, cx);
+            return import::draft(
+                Import { body, record_state },
+                &survey,
+                is_parked,
+                reconciler,
+                cx,
+            );
         }
         let survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
@@ -233,7 +239,7 @@ impl Calls {
         if !body.record.is_remainder {
             rise_above_kin(&mut body.record, &reconciler.records.catalog);
         }
-        import::draft(Import { body, record_state }, &survey, reconciler, cx)
+        import::draft(Import { body, record_state }, &survey, is_parked, reconciler, cx)
     }
 
     /// Returns a parked record if it is still to be adopted, and otherwise drops it.

@@ -1,0 +1,31 @@
+//! A node with records of its own forms a group with empty ones.
+
+use super::*;
+
+#[test]
+fn a_group_adopts_a_record_that_is_buried_by_its_leader_s_settings_alone() {
+    let mut settings = network(1, MEMBERS.len(), 1_000_000, true);
+    let ([old, empty @ ..], tx) = (MEMBERS, spend(Utxo::genesis(1), 1_000));
+    empty.into_iter().for_each(|host| settings[host].saved.keep_blocks = 3);
+    let mut group = Group { rig: Rig::new(settings, 6) };
+    group.rig.delay = Duration::from_millis(1);
+    group.run_ms(15_000);
+    group.mine(Vec::new());
+    assert!(group.submit(&tx));
+    group.mine(vec![tx]);
+    (0..6).for_each(|_| group.mine(Vec::new()));
+
+    for (host, wait_ms) in [(empty[0], 0), (empty[1], 15_000), (old, 200)] {
+        group.rig.stop(host);
+        group.rig.hosts[host].settings.group.members = MEMBERS.map(contact).into();
+        group.rig.start(host);
+        group.run_ms(wait_ms);
+    }
+    for is_paused in [true, false] {
+        group.rig.hosts[old].is_paused = is_paused;
+        group.run_ms(5_000);
+    }
+    assert_ne!(group.roles()[0], old);
+    assert_eq!(group.rig.node(old).saved_stats().parked, 0);
+    assert!(matches!(group.call(empty[0], Call::ReadBarrier), Reply::Done));
+}
