@@ -111,6 +111,12 @@ impl Group {
         if let Some((member, error)) = refusal {
             return format!("The gateway cannot use {}: {error}", self.url(member));
         }
+        if let Some(id) = self.view(|view| Some(view.unreached_leader()?.0.to_owned())) {
+            return format!(
+                "{usual}: the gateway cannot reach {}, whom the others follow",
+                self.name(&id)
+            );
+        }
         self.view(|view| match &view.all[..] {
             [only] if only.health <= Health::Starting => "The node is down, or not ready".into(),
             [_] if view.size() == 1 => {

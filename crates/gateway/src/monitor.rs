@@ -78,6 +78,25 @@ pub async fn follow_branches(gateway: Arc<Gateway>, member: usize) {
     }
 }
 
+/// Has the lead moved to a member that the gateway can reach, if it reaches a majority and not their leader.
+pub async fn claim_lead(gateway: Arc<Gateway>) {
+    let group = &gateway.group;
+    let followers = |view: &View| {
+        let (_, followers) = view.unreached_leader()?;
+        (2 * followers.len() > view.size()).then_some(followers)
+    };
+    // They take turns, since another gateway may not reach the one that was asked last.
+    for turn in 0.. {
+        let was_unreached = group.view(followers).is_some();
+        // The followers of a leader that has died stop naming it within this time.
+        sleep(group.silence()).await;
+        if let Some(followers) = group.view(followers).filter(|_| was_unreached) {
+            let client = group.client(followers[turn % followers.len()]);
+            _ = client.with_timeout(group.silence()).call::<()>("claimlead", ()).await;
+        }
+    }
+}
+
 /// Logs what to add for as long as the nodes are no group, and again whenever that changes.
 pub async fn log_advice(gateway: Arc<Gateway>) {
     let (group, mut told) = (&gateway.group, None);

@@ -175,6 +175,15 @@ impl View {
         self.leaderless_since.or_else(|| self.all[self.leader?.member].silent_since)
     }
 
+    /// The id of a leader that this gateway cannot reach, and those that it can reach who follow that one.
+    pub fn unreached_leader(&self) -> Option<(&str, Vec<usize>)> {
+        let leader_of = |at: &usize| self.all[*at].group()?.leader.as_deref();
+        let mut followers = self.best_first();
+        let id = followers.iter().find_map(leader_of).filter(|_| self.leader.is_none())?;
+        followers.retain(|at| leader_of(at) == Some(id));
+        self.place_of(id).is_none_or(|at| !self.all[at].is_up()).then_some((id, followers))
+    }
+
     pub fn is_leader(&self, member: usize) -> bool {
         self.leader.is_some_and(|leader| leader.member == member)
     }

@@ -47,6 +47,8 @@ pub(crate) enum Message {
         after: Position,
         entries: Vec<Entry>,
     },
+    /// Asks the leader to hand over to the sender, whose clients cannot reach it.
+    Claim,
 }
 
 /// Says where a member stands. It opens a session, and is the question and the answer of recovery.
@@ -126,6 +128,7 @@ impl Message {
             Self::Lent { after, entries } => {
                 write_position(bytes.u8(5), *after).list(entries, write_entry)
             }
+            Self::Claim => bytes.u8(6),
         };
         bytes
     }
@@ -157,6 +160,7 @@ impl Message {
                 let after = read_position(&mut reader)?;
                 Self::Lent { after, entries: read_entries(&mut reader, after.index)? }
             }
+            6 => Self::Claim,
             kind => return Err(WireError::UnknownKind(kind)),
         };
         reader.finish()?;

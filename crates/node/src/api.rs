@@ -146,6 +146,8 @@ pub enum Call {
     PoolBarrier,
     /// This member's disk is not old, so it need not wait to hear from a member that is silent.
     ResumeGroup,
+    /// A router reaches this member and not its leader, so ask that to hand over.
+    ClaimLead,
     /// Add or remove a peer, or close links.
     Peers(PeerCommand),
 }

@@ -70,6 +70,7 @@ pub fn describe(name: &str) -> Option<(Access, Class)> {
         "exportancestor" => (Access::Operator, Class::Exact),
         "importpackage" => (Access::Operator, Class::Change),
         "getgroupinfo" => (Access::Read, Class::Plain),
+        "claimlead" => (Access::Wallet, Class::Local),
         "resumegroup" => (Access::Operator, Class::Local),
         // Wallets cannot do without its prices, so it needs no leader.
         "getmempoolinfo" => (Access::Public, Class::Plain),

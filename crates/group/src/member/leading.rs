@@ -7,7 +7,7 @@ use rand::Rng;
 
 use super::{ELECTION_TICKS, Member, NEVER_TICKS};
 use crate::fitness::Merit;
-use crate::message::MAX_BODY_BYTES;
+use crate::message::{MAX_BODY_BYTES, Message};
 use crate::notes::NoteWindow;
 use crate::sessions::raft_id;
 use crate::{GroupId, NotLeader};
@@ -26,6 +26,9 @@ const DRAIN: Duration = Duration::from_millis(100);
 /// If the handover has not happened by then, it judges again for a while.
 const HANDOVER_LIMIT: Duration = Duration::from_millis(600);
 const HANDOVER_PAUSE: Duration = Duration::from_secs(2);
+/// A leader heeds no claim before it has led this long. Clients that reach different members must not keep
+/// the group electing.
+const LEAST_TENURE: Duration = Duration::from_secs(5);
 /// A leader whose followers cannot write takes no more than this.
 const MAX_UNAPPLIED_BYTES: usize = 64 << 20;
 
@@ -42,6 +45,9 @@ pub(super) struct Leadership {
     has_named_group: bool,
     /// When it stops judging, if a better member is there.
     hands_over_at: Option<Moment>,
+    heeds_claims_from: Moment,
+    /// The member that has asked to lead, and until when that counts.
+    claim: Option<(NodeId, Moment)>,
     /// The random part of this election timeout.
     spread_ticks: usize,
 }
@@ -56,6 +62,8 @@ impl Leadership {
             has_judged: false,
             has_named_group: false,
             hands_over_at: None,
+            heeds_claims_from: now + LEAST_TENURE,
+            claim: None,
             spread_ticks: 0,
         }
     }
@@ -94,6 +102,20 @@ impl Member {
         }
         self.raft.propose(Vec::new(), entry).or(Err(NotLeader))?;
         Ok(self.last().index)
+    }
+
+    /// Asks the leader to hand over to this member, because a client reaches this one and not that. It does so
+    /// only if this one is as good a judge.
+    pub fn claim_lead(&mut self) {
+        let leader = self.leader().filter(|leader| *leader != self.me);
+        self.sends.extend(leader.map(|leader| (leader, Message::Claim)));
+    }
+
+    pub(super) fn handle_claim(&mut self, from: NodeId) {
+        if self.leads() && self.now >= self.leadership.heeds_claims_from {
+            self.leadership.heeds_claims_from = self.now + LEAST_TENURE;
+            self.leadership.claim = Some((from, self.now + HANDOVER_PAUSE));
+        }
     }
 
     pub(super) fn merit(&self) -> Merit {
@@ -161,10 +183,17 @@ impl Member {
         (best.merit > self.merit()).then_some(id)
     }
 
+    fn claimant(&self) -> Option<NodeId> {
+        let (id, until) = self.leadership.claim?;
+        let report = self.sessions.get(id)?.report_at(self.now)?;
+        (self.now < until && report.merit >= self.merit()).then_some(id)
+    }
+
     fn consider_handover(&mut self) {
         // A new leader has no merit until it has applied its log.
         let is_settling = !self.is_caught_up() && self.can_write() && !self.lacks_state();
-        let Some(successor) = self.successor().filter(|_| !is_settling) else {
+        let Some(successor) = self.successor().or_else(|| self.claimant()).filter(|_| !is_settling)
+        else {
             return self.leadership.hands_over_at = None;
         };
         let at = *self.leadership.hands_over_at.get_or_insert(self.now + HANDOVER_GRACE);

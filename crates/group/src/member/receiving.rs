@@ -30,6 +30,7 @@ impl Member {
             Message::PieceAck(ack) => self.handle_piece_ack(from, ack),
             Message::Note(note) => self.take_note(from, note),
             Message::Lent { after, entries } => self.handle_lent(after, &entries),
+            Message::Claim => self.handle_claim(from),
         }
         Ok(())
     }

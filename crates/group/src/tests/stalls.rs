@@ -1,7 +1,8 @@
 //! A group whose majority is up and sound goes on.
 
-use super::machine::entry;
+use super::machine::{FIT, entry};
 use super::scenes::{SECOND, working};
+use crate::Fitness;
 
 #[test]
 fn a_group_goes_on_although_its_longest_log_is_on_a_full_disk() {
@@ -17,4 +18,17 @@ fn a_group_goes_on_although_its_longest_log_is_on_a_full_disk() {
         assert!(world.commits_within(5 * SECOND), "seed {seed}");
         world.heal_and_check();
     }
+}
+
+#[test]
+fn a_leader_hands_over_to_a_claimant_that_is_as_fit_and_not_again_at_once() {
+    let (mut world, at) = working(3, 1);
+    world.member(at[2]).set_fitness(Fitness { hears_outside: false, ..FIT });
+    for (wait_s, claimant, leader) in [(5, 2, 0), (5, 1, 1), (0, 0, 1), (5, 0, 0)] {
+        world.run_for(wait_s * SECOND);
+        world.member(at[claimant]).claim_lead();
+        world.run_for(SECOND);
+        assert_eq!(world.judge(), Some(at[leader]));
+    }
+    world.heal_and_check();
 }

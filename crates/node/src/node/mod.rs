@@ -341,6 +341,10 @@ impl Node {
             }
             Call::ReadBarrier => self.handle_read_barrier(id, false),
             Call::PoolBarrier => self.handle_read_barrier(id, true),
+            Call::ClaimLead => {
+                self.group.iter_mut().for_each(|group| group.member.claim_lead());
+                self.reply(id, Reply::Done);
+            }
             Call::ResumeGroup => {
                 let outcome = self.resume_group();
                 self.reply(id, Reply::Resumed(outcome));

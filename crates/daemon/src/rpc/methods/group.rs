@@ -35,6 +35,13 @@ pub(super) const METHODS: &[Method] = &[
         },
     },
     Method {
+        name: "claimlead",
+        about: "For gateways that cannot reach the leader: asks it to hand over to this member.",
+        params: &[],
+        result: "null, whether or not it will.",
+        plan: |_| Ok(Plan::call(Call::ClaimLead, |_| Answer::of(()))),
+    },
+    Method {
         name: "resumegroup",
         about: "Vouches that this restarted member's disk is not an old copy, so that the group \
                 commits again while another member is down. Error -1 if the member is not waiting, \

@@ -11,6 +11,7 @@ mod reads;
 mod returns;
 mod spends;
 mod ungrouped;
+mod unreached;
 mod upgrade;
 
 use ferro_chain::Tx;
