@@ -23,6 +23,10 @@ pub(crate) fn era_of(term: u64) -> u64 {
     term >> TERM_BITS
 }
 
+pub(crate) fn first_term_of_era(term: u64) -> u64 {
+    era_of(term) << TERM_BITS
+}
+
 /// The first term of a later era. Two resumptions that do not know of each other must not pick the same.
 pub(crate) fn new_era(term: u64, random: u16) -> u64 {
     (era_of(term) + 1 + u64::from(random)) << TERM_BITS

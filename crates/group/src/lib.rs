@@ -50,4 +50,4 @@ pub use fitness::Fitness;
 pub use member::Member;
 pub use message::MAX_MESSAGE_BYTES;
 pub use recovery::ResumeError;
-pub use status::{GroupRole, GroupStatus, GroupTrouble, MemberStatus};
+pub use status::{GroupRole, GroupStatus, GroupTrouble, LeftOut, MemberStatus};

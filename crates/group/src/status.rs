@@ -57,6 +57,13 @@ pub struct MemberStatus {
     pub applied: Option<u64>,
 }
 
+/// A member that its group was resumed without. Nobody can deny a record that it may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the group was resumed without member {0}, which may have changes that the others lack: start it, or an empty node with its key, or else call `markcomplete` on any member"
+)]
+pub struct LeftOut(pub NodeId);
+
 /// Something that keeps a member or its group from committing, or from being sure of an answer.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupTrouble {

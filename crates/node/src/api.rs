@@ -168,6 +168,8 @@ pub enum Reply {
     },
     /// The node has no record of that txid, but may have lost one.
     Incomplete(crate::Incomplete),
+    /// The same for its group.
+    LeftOut(crate::LeftOut),
     /// What became of a call to the saved packages.
     Saved(SavedReply),
     /// Whether the member goes on without those that are silent.

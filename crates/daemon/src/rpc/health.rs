@@ -109,6 +109,8 @@ impl Health {
         };
         // Whoever reads this has taken the certificate, so it does not count against the node.
         warnings.extend(backend.certificate.iter().flat_map(Certificate::warnings));
+        // The operator has chosen to go on so, and the node saves and delivers as usual.
+        warnings.extend(node.left_out().map(|member| member.to_string()));
         let progress = node.progress().map(Progress::from);
         let heights = reason.is_some().then(|| Heights::of(node));
         Self {

@@ -63,10 +63,19 @@ pub(super) fn require_all_records(
     node: &Node,
     member: Option<&MemberRequest>,
 ) -> Result<(), RpcError> {
+    require_all_commits(node, member)?;
+    node.incomplete().map_or(Ok(()), |mark| Err(Code::NotReady.because(mark.to_string())))
+}
+
+/// Fails if that is for a reason of the node's group.
+pub(super) fn require_all_commits(
+    node: &Node,
+    member: Option<&MemberRequest>,
+) -> Result<(), RpcError> {
     if member.is_some_and(MemberRequest::may_be_stale) {
         return Err(Code::NotReady.because("Without a leader, this member may lack some changes"));
     }
-    node.incomplete().map_or(Ok(()), |mark| Err(Code::NotReady.because(mark.to_string())))
+    node.left_out().map_or(Ok(()), |member| Err(Code::NotReady.because(member.to_string())))
 }
 
 /// The reply, unless it is a setback.

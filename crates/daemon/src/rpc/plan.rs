@@ -153,6 +153,7 @@ fn unless<T>(
 pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
     match reply {
         Reply::NotReady(why) => Err(RpcError::not_ready(why)),
+        Reply::LeftOut(member) => Err(Code::NotReady.because(member.to_string())),
         Reply::Incomplete(mark) => Err(Code::NotReady.because(mark.to_string())),
         Reply::Saved(SavedReply::InDoubt(error)) => Err(Code::Database.because(format!(
             "The call may or may not have taken effect, which a restart will show: {error}"

@@ -12,7 +12,8 @@ use super::{Member, raft_of};
 use crate::eras::{Position, era_of, new_era};
 use crate::log::{Header, Log};
 use crate::roster::Roster;
-use crate::{Divergence, Event, ResumeError};
+use crate::sessions::Other;
+use crate::{Divergence, Event, LeftOut, ResumeError};
 
 /// How far a member has got with following a leader whose log left its era at `end`.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +53,26 @@ impl Member {
 
     /// Says whether the state has something that clients were told is saved, and that the log lacks.
     pub fn set_unlogged(&mut self, has_unlogged: bool) {
-        self.set_roster(self.log().header.roster.with_unlogged(self.sessions.seat, has_unlogged));
+        let (log, seat) = (self.log(), self.sessions.seat);
+        // Its log enters an era only once the state has kept what that era lacks.
+        let roster = log.header.roster.with_entered(seat, log.last().term);
+        self.set_roster(roster.with_unlogged(seat, has_unlogged));
+    }
+
+    /// A member that the group was resumed without, and that has yet to say whether it has more commits.
+    pub fn left_out(&self) -> Option<LeftOut> {
+        let (log, mut others) = (self.log(), self.sessions.others.iter());
+        let other =
+            others.find(|other| !log.header.roster.has_entered(other.seat, log.last().term));
+        other.map(|other| LeftOut(other.id))
+    }
+
+    /// Takes the operator's word that the members which were [left out](Self::left_out) have nothing more.
+    pub fn write_off_left_out(&mut self) {
+        let (log, others) = (self.log(), self.sessions.others.iter());
+        let enter =
+            |roster: Roster, other: &Other| roster.with_entered(other.seat, log.last().term);
+        self.set_roster(others.fold(log.header.roster, enter));
     }
 
     /// Whether every member is known to have [no such thing](Self::set_unlogged). Until then a state may lack

@@ -43,6 +43,9 @@ impl Node {
                 Reply::PackageStatus(None)
                 | Reply::Saved(SavedReply::Abandoned(Err(AbandonError::Unknown))),
             ) if let Some(mark) = self.incomplete() => Output::Reply(id, Reply::Incomplete(mark)),
+            Output::Reply(id, Reply::PackageStatus(None)) if let Some(member) = self.left_out() => {
+                Output::Reply(id, Reply::LeftOut(member))
+            }
             other => other,
         }
     }

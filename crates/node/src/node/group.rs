@@ -1,6 +1,6 @@
 //! The group's place in the node. A lone node has none, and answers for itself.
 
-use ferro_group::{Fitness, GroupStatus, ResumeError};
+use ferro_group::{Fitness, GroupStatus, LeftOut, ResumeError};
 use ferro_relay::CloseReason;
 use ferro_wire::{LinkId, Message, Moment};
 
@@ -15,6 +15,11 @@ impl Node {
     /// The highest index of its group's log that it knows to be committed. A lone node numbers its own records.
     pub fn committed(&self) -> u64 {
         self.group.as_ref().map_or(self.saved.highest_index(), |group| group.member.committed())
+    }
+
+    /// A member that may have commits which this node's group has lost.
+    pub fn left_out(&self) -> Option<LeftOut> {
+        self.group.as_ref()?.member.left_out()
     }
 
     /// Whether a link carries the group's log.

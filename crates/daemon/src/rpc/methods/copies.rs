@@ -19,7 +19,7 @@ use super::watching::watched_count;
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
-use crate::rpc::member::MemberRequest;
+use crate::rpc::member::require_all_commits;
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::origin::{Origin, Restored};
 use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
@@ -98,10 +98,8 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
     }
     let (member, tells_origin) = (args.member.clone(), options.store);
     let origin = move |node: &Node, store: &Identity| {
-        if !tells_origin && member.as_ref().is_some_and(MemberRequest::may_be_stale) {
-            return Err(
-                Code::NotReady.because("Without a leader, this member may lack some changes")
-            );
+        if !tells_origin {
+            require_all_commits(node, member.as_ref())?;
         }
         Ok(tells_origin.then(|| Origin::of(node, member.as_ref(), store)))
     };

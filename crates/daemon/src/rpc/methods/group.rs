@@ -70,7 +70,11 @@ fn node_info(node: &Node, identity: NodeIdentity, max_request_bytes: usize) -> N
         may_be_stale: node.freshness().is_stale,
         tip: status::tip(node),
         max_request_bytes,
-        warnings: warnings(node).into_iter().map(String::from).collect(),
+        warnings: warnings(node)
+            .into_iter()
+            .map(String::from)
+            .chain(node.left_out().map(|member| member.to_string()))
+            .collect(),
         group: node.group().map(|group| group_info(group, node.saved_stats().parked)),
     }
 }

@@ -3,6 +3,7 @@
 mod climbing;
 mod failed_reads;
 mod forming;
+mod resuming;
 mod returns;
 mod slow_links;
 

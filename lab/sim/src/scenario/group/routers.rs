@@ -235,6 +235,7 @@ impl Routers {
             | Reply::Saved(SavedReply::NotLeader)
             | Reply::NotReady(_)
             | Reply::Incomplete(_)
+            | Reply::LeftOut(_)
             | Reply::Saved(SavedReply::StorageFailed(_)) => return,
             Reply::Saved(SavedReply::Parked)
             | Reply::Saved(SavedReply::Undecided)
