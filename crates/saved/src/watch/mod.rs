@@ -10,7 +10,7 @@
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
-//! | [`deadline`], [`waking`] | Firing and ending armed rows. |
+//! | [`deadline`], [`waking`], [`unapplied`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
 mod adoption;
@@ -31,6 +31,7 @@ mod search;
 mod slots;
 mod spend;
 mod table;
+mod unapplied;
 mod waking;
 
 use ferro_chain::hashing::KeyedHasher;
@@ -65,6 +66,7 @@ pub use search::{SearchJob, SearchOutcome};
 use slots::Slot;
 pub use spend::{Spend, SpendState};
 use table::Table;
+use unapplied::Unapplied;
 use waking::{Parts, Waking};
 
 /// A refill's cursors below this are slots. The packages' serials are all above it.
@@ -87,6 +89,7 @@ pub(super) struct Watcher {
     removals: Removals,
     changes: Changes,
     waking: Waking,
+    unapplied: Unapplied,
     adoption: Adoption,
     seed: u64,
 }
@@ -104,6 +107,7 @@ impl Watcher {
             removals,
             changes,
             adoption: Adoption::default(),
+            unapplied: Unapplied::default(),
             seed,
             waking: Waking::new(settings.keep_blocks),
         }
@@ -212,8 +216,9 @@ impl Watcher {
         store: &mut Store,
         chain: &dyn ChainView,
     ) -> Option<Result<(), StorageError>> {
-        let Self { table, scan, removals, .. } = self;
+        let Self { table, scan, removals, unapplied, .. } = self;
         (bytes.first() == Some(&VERSION)).then(|| {
+            *unapplied = Unapplied::default();
             let entry =
                 Entry::decode(bytes).map_err(|error| StorageError::Failed(error.to_string()))?;
             let entry = entry.shifted(table.own.end.0.into());
@@ -286,6 +291,7 @@ impl Watcher {
 
     pub fn handle_deposed(&mut self) {
         self.changes.give_up();
+        self.unapplied = Unapplied::default();
     }
 
     /// The piece of a refill at a cursor below [`CURSORS_END`], and the next cursor.
@@ -351,8 +357,11 @@ impl Watcher {
     }
 
     pub fn poll_timeout(&self, is_ready: bool) -> Moment {
-        let waking_at =
-            if is_ready { self.waking.poll_timeout(&self.table) } else { Moment::NEVER };
+        let waking_at = if is_ready {
+            self.waking.poll_timeout(&self.table).min(self.unapplied.poll_timeout())
+        } else {
+            Moment::NEVER
+        };
         self.changes
             .poll_timeout()
             .min(waking_at)
@@ -369,6 +378,7 @@ impl Watcher {
     ) {
         calls.follow(self.table.highest_stamp, cx.clock);
         if cx.is_ready {
+            self.unapplied.run_slice(calls, reconciler, cx);
             let parts =
                 &mut Parts { table: &mut self.table, scan: &mut self.scan, calls, reconciler };
             self.waking.run_slice(parts, cx);

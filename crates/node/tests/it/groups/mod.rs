@@ -6,6 +6,7 @@ mod forming;
 mod resuming;
 mod returns;
 mod slow_links;
+mod survivors;
 
 use std::time::Duration;
 

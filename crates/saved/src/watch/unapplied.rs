@@ -1,0 +1,98 @@
+//! The armed rows in the entries that a member without a leader has not applied.
+//!
+//! The leader may have acknowledged them just before it died, and nobody can tell. So a sole survivor fires
+//! them all. They stay out of the table, since the next leader may overwrite their entries.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferro_wire::Moment;
+
+use super::codec::Codec;
+use super::deadline::count_start;
+use super::entry::Entry;
+use super::row::Row;
+use super::slots::Slot;
+use crate::calls::Calls;
+use crate::calls::firing::Standing;
+use crate::context::Context;
+use crate::log::Log;
+use crate::reconciler::Reconciler;
+
+/// They are few, so they need no index. Each is checked this often.
+const PERIOD: Duration = Duration::from_millis(100);
+const CHECKS_PER_SLICE: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Unapplied {
+    /// Absent while there is a leader, and until the log has been read.
+    rows: Option<BTreeMap<Slot, Row>>,
+    /// Where and when the round through them goes on.
+    round: (Slot, Moment),
+}
+
+impl Unapplied {
+    pub fn poll_timeout(&self) -> Moment {
+        let has_rows = self.rows.as_ref().is_some_and(|rows| !rows.is_empty());
+        if has_rows { self.round.1 } else { Moment::NEVER }
+    }
+
+    pub fn run_slice(
+        &mut self,
+        calls: &mut Calls,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) {
+        let Some(log) =
+            cx.log.as_deref().filter(|log| log.leader().is_none() && !cx.is_restrained())
+        else {
+            return *self = Self::default();
+        };
+        let rows = self.rows.get_or_insert_with(|| armed_rows(log));
+        if cx.clock.now < self.round.1 {
+            return;
+        }
+        let mut slots = rows.range(self.round.0..).map(|(slot, _)| *slot);
+        let due = Vec::from_iter(slots.by_ref().take(CHECKS_PER_SLICE));
+        let next = slots.next().map(|slot| (slot, cx.clock.now));
+        self.round = next.unwrap_or((Slot::default(), cx.clock.now + PERIOD));
+        for slot in due {
+            if fire_if_due(&rows[&slot], calls, reconciler, cx)
+                .is_some_and(|it| it != Standing::Needed)
+            {
+                rows.remove(&slot);
+            }
+        }
+    }
+}
+
+/// Those that the entries would add, and not remove again.
+fn armed_rows(log: &dyn Log) -> BTreeMap<Slot, Row> {
+    let entries = log.unapplied().into_iter().filter_map(|(_, bytes)| Entry::decode(&bytes).ok());
+    let last = BTreeMap::from_iter(entries.flat_map(|entry| entry.rows));
+    let armed =
+        |(slot, row): (_, Option<Row>)| Some((slot, row.filter(|row| row.item.armed().is_some())?));
+    last.into_iter().filter_map(armed).collect()
+}
+
+/// If its time has come, returns how it stood before.
+fn fire_if_due(
+    row: &Row,
+    calls: &mut Calls,
+    reconciler: &mut Reconciler,
+    cx: &mut Context<'_>,
+) -> Option<Standing> {
+    let armed = row.item.armed().filter(|armed| !armed.lacks_awaited_parent(cx.pool, cx.chain))?;
+    let arming = armed.open().ok()?;
+    if !arming.missing_parents(cx.pool, cx.chain).is_empty() || arming.lock(cx.chain).is_some() {
+        return None;
+    }
+    let start = armed.ladder.map(|_| count_start((&arming, armed), cx.pool, cx.chain));
+    let mut fired = armed.fired(arming, row.stamp, row.judged_at + 1);
+    fired.fuse.start = start.unwrap_or_default();
+    let standing = fired.standing(reconciler, cx).ok()?;
+    if standing == Standing::Needed {
+        calls.fire(fired, reconciler, cx);
+    }
+    Some(standing)
+}
