@@ -7,7 +7,7 @@ use serde_json::value::RawValue;
 use super::Backend;
 use super::args::{self, FromArg};
 use super::error::RpcError;
-use super::member::MemberRequest;
+use super::member::{MemberRequest, require_all_records};
 use super::plan::not_written;
 use super::reply::on_worker;
 use crate::storage::{Identity, Reach};
@@ -28,8 +28,7 @@ pub struct Origin {
 
 impl Origin {
     pub(super) fn of(node: &Node, member: Option<&MemberRequest>, store: &Identity) -> Self {
-        let complete =
-            node.incomplete().is_none() && !member.is_some_and(MemberRequest::may_be_stale);
+        let complete = require_all_records(node, member).is_ok();
         let (id, position, runs) = match node.group() {
             Some(GroupStatus { id: Some(id), applied, .. }) => {
                 (faster_hex::hex_string(&id), applied, Vec::new())
