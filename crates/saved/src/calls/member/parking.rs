@@ -22,7 +22,7 @@ use crate::calls::request::{ImportOutcome, Request};
 use crate::calls::stop::Stop;
 use crate::calls::survey::Survey;
 use crate::calls::{Calls, Step, Waiting, import};
-use crate::catalog::RecordSlot;
+use crate::catalog::{Entry, RecordSlot};
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
@@ -236,8 +236,14 @@ impl Calls {
                 return stop(ImportOutcome::Superseded);
             }
         };
+        let catalog = &reconciler.records.catalog;
+        // A remainder follows its record into the log.
+        let is_in_log = |(_, whole): (_, &Entry)| whole.is_wanted() && whole.serial.is_logged();
+        if body.record.whole.is_some() && !catalog.wholes_of(&body.record).any(is_in_log) {
+            return stop(ImportOutcome::Known);
+        }
         if !body.record.is_remainder {
-            rise_above_kin(&mut body.record, &reconciler.records.catalog);
+            rise_above_kin(&mut body.record, catalog);
         }
         import::draft(Import { body, record_state }, &survey, is_parked, reconciler, cx)
     }
@@ -344,9 +350,12 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     }
     // A dearer record may have been abandoned by an entry that the call knew, and this member does not.
     let has_all = after <= records.store.applied();
+    // No record is buried while a remainder of it is parked. So a call has ended it, and said what goes on.
+    let is_orphan = record.whole.is_some()
+        && !records.catalog.wholes_of(record).any(|(_, whole)| whole.is_wanted());
     Ok(match survey.ending(body, reconciler, cx)? {
         Some((ending, parts)) => Ruling::Ended(ending, parts),
-        None if is_late || survey.pays_too_little && has_all => {
+        None if is_late || is_orphan || survey.pays_too_little && has_all => {
             Ruling::Ended(Ending::Superseded, Vec::new())
         }
         None => Ruling::Adopt(survey),

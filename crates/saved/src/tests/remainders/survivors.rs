@@ -88,6 +88,52 @@ fn a_repeat_hides_no_remainder_from_an_abandonment() {
 }
 
 #[test]
+fn a_parked_remainder_ends_with_its_record_in_any_order() {
+    for order in [
+        "park abandon",
+        "park propose abandon",
+        "abandon park propose",
+        "park abandon apply propose",
+    ] {
+        let (mut rig, [parent, child, conflict]) = (Rig::leader(), family());
+        rig.send(&[&parent, &child]);
+        rig.commit();
+        for step in order.split(' ') {
+            match step {
+                "park" => {
+                    rig.reorganize(0, &[vec![conflict.clone()]]);
+                    assert_eq!(rig.state(&child), Some(PackageState::Conflicted));
+                    rig.run_for(Duration::from_millis(300));
+                }
+                "abandon" => _ = rig.call(Request::Abandon(child.txid())),
+                "propose" => rig.deliver_notes(),
+                _ => {
+                    rig.apply_entries();
+                    assert!(!rig.saved.holds(&parent.txid()), "it ends with the entry");
+                }
+            }
+        }
+        rig.commit();
+        assert!(!rig.offers_after_a_restart(&parent), "{order}");
+    }
+}
+
+#[test]
+fn a_remainder_is_not_adopted_once_its_abandoned_record_is_forgotten() {
+    let (mut rig, [parent, child, conflict]) = (Rig::leader(), family());
+    rig.send(&[&parent, &child]);
+    rig.commit();
+    rig.mine(&[&conflict]);
+    rig.call(Request::Abandon(child.txid()));
+    rig.apply_entries();
+    rig.reorganize(0, &vec![Vec::new(); 150]);
+    rig.settle();
+    assert_eq!(rig.saved.stats().abandoned, 0);
+    rig.commit();
+    assert!(!rig.offers_after_a_restart(&parent));
+}
+
+#[test]
 fn a_group_logs_the_remainder_before_it_buries_the_record() {
     let (mut rig, [parent, child, conflict]) = (Rig::leader(), family());
     rig.send(&[&parent, &child]);
