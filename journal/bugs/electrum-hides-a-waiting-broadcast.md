@@ -1,15 +1,11 @@
 # electrum-hides-a-waiting-broadcast
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, wrong answer
 - **Found by:** the independent test of connectors
 - **Cases:** `an_acknowledged_broadcast_that_waits_is_in_its_senders_history`
-- **Tests:** none
-
-## Known issue
-
-ldk-node then double-spends its own channel's funding.
+- **Tests:** `an_acknowledged_broadcast_that_waits_is_in_its_senders_history`, `a_waiting_broadcast_is_in_view_from_its_eviction_to_its_end`
 
 ## How it showed
 
@@ -20,3 +16,15 @@ ldk-node then double-spends its own channel's funding.
 ## Cause
 
 `getpoolchanges` lists only the pool (`crates/daemon/src/rpc/methods/indexing.rs:90`). Lines are those of 5c6418f6.
+
+## Fix
+
+What `getrawtransaction` finds among the saved records is now shown as if it were pooled by `getpoolchanges`, `gettxout` and `gettxspendingprevout` too. One function, `kept_out`, decides for all four.
+
+The pool's log asks it when a transaction leaves the pool, and whenever a record outside the pool is judged or ends. A whole listing goes through those records in slices. A set of such txids was considered, and would have cost memory for each waiting record.
+
+A transaction that a pooled rival has displaced stays out of view, or a history would spend one coin twice.
+
+## Cost
+
+A node that feeds an index reads a waiting record once more for each of its transactions, each time it is judged. A new index has the node read every waiting record, which was not measured at full size. After a block the index waits up to a second for waiting records to be judged. The stranger's role can list the txids that wait.

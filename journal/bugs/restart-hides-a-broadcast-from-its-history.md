@@ -1,15 +1,11 @@
 # restart-hides-a-broadcast-from-its-history
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of the interfaces
 - **Cases:** `history_keeps_its_broadcast_while_the_node_restarts`
-- **Tests:** none
-
-## Known issue
-
-Just after its node restarts, the Electrum server leaves acknowledged broadcasts out of histories, so a wallet can take their coins for unspent.
+- **Tests:** `history_keeps_its_broadcast_while_the_node_restarts`
 
 ## Conditions
 
@@ -20,3 +16,11 @@ The promise is that a restart may cost time, but never a right answer. A clean s
 ## Cause
 
 `answer` in `crates/daemon/src/rpc/methods/indexing.rs` sets `is_settled` although saved records have yet to be offered to the pool. Only a gateway's reads wait for those (`confirm` in `crates/daemon/src/rpc/member.rs`, and [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md)).
+
+## Fix
+
+A record that has yet to be offered counts as [kept out of the pool](electrum-hides-a-waiting-broadcast.md), so it is listed from the first answer.
+
+## Cost
+
+A whole listing just after a start reads the records that are not judged yet.

@@ -1,10 +1,10 @@
-//! The latest changes to the pool, for an indexer that keeps a copy of it.
+//! The latest changes to the pool and to what is [saved beside it](crate::Node::saved_tx_kept_out), for an
+//! indexer that keeps a copy.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 
 use ferro_chain::Txid;
-use ferro_pool::Change;
 
 /// More than the largest block takes out of a pool, in 17 MB. A reader that falls further behind starts again.
 const MAX_CHANGES: usize = 1 << 19;
@@ -32,7 +32,8 @@ impl PoolLog {
         Self { changes: VecDeque::new(), cursor: seed >> 1, lease: Cell::new(0) }
     }
 
-    pub(crate) fn record(&mut self, change: &Change) {
+    /// `is_there` is asked only if the change is kept.
+    pub(crate) fn record(&mut self, txid: Txid, is_there: impl FnOnce() -> bool) {
         self.cursor += 1;
         let Some(lease) = self.lease.get().checked_sub(1) else {
             self.changes = VecDeque::new();
@@ -42,9 +43,7 @@ impl PoolLog {
         if self.changes.len() == MAX_CHANGES {
             self.changes.pop_front();
         }
-        let (Change::Added { tx, .. } | Change::Removed { tx, .. }) = change;
-        let is_added = matches!(change, Change::Added { .. });
-        self.changes.push_back(PoolChange { txid: tx.txid(), is_added });
+        self.changes.push_back(PoolChange { txid, is_added: is_there() });
     }
 
     /// Names the present moment, and has the changes after it kept.
@@ -62,33 +61,26 @@ impl PoolLog {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use ferro_chain::wallet::{TxBuilder, Utxo};
-    use ferro_chain::{AcceptAllVerifier, MemoryView};
-    use ferro_pool::{Limits, Options, Pool};
 
     use super::*;
 
     #[test]
     fn it_gives_every_change_since_a_cursor_or_none() {
-        let mut pool = Pool::new(Limits::default(), Arc::new(AcceptAllVerifier), 1);
         let tx = TxBuilder::new([Utxo::genesis(0)]).fee_sat(500).build();
-        pool.submit(std::slice::from_ref(&tx), &MemoryView::new(), Options::default()).unwrap();
-        let change = pool.drain_changes().remove(0);
 
         let mut log = PoolLog::new(1 << 40);
-        log.record(&change);
+        log.record(tx.txid(), || true);
         let first = log.cursor();
         assert_eq!((log.since(first - 1), log.since(first + 1)), (None, None));
-        (0..MAX_CHANGES).for_each(|_| log.record(&change));
+        (0..MAX_CHANGES).for_each(|_| log.record(tx.txid(), || true));
         let added = PoolChange { txid: tx.txid(), is_added: true };
         assert!(log.since(first) == Some(vec![added; MAX_CHANGES]));
 
         let second = log.cursor();
-        log.record(&change);
+        log.record(tx.txid(), || true);
         assert_eq!((log.since(first), log.since(second)), (None, Some(vec![added])));
-        (0..MAX_CHANGES).for_each(|_| log.record(&change));
+        (0..MAX_CHANGES).for_each(|_| log.record(tx.txid(), || true));
         assert_eq!((log.since(second + 1), log.changes.capacity()), (None, 0), "nobody reads it");
     }
 }

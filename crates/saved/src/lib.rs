@@ -20,7 +20,7 @@
 //! | `log`, `log_requests` | A group's log, and what a member's reconciliations want from it. |
 //! | `checks` | Who waits for signatures to be verified. |
 //! | `reconciler`, `restraint`, `retirement`, `survivors`, `trimmer` | One reconciliation of one record, and how records end. |
-//! | `wakeups`, `loader`, `status`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
+//! | `wakeups`, `loader`, `status`, `outside`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
 //! | `held_queries` | The statuses that wait for a climb to be written. |
 //! | `schedule` | The background work, a slice at a time. |
 //! | `calls` | Submitting, abandoning and importing. |
@@ -54,6 +54,7 @@ mod loss;
 mod membership;
 mod offer;
 mod output;
+mod outside;
 mod rechecker;
 mod reconciler;
 mod record;
@@ -165,6 +166,7 @@ impl Saved {
             events: Default::default(),
             checks: Checks::new(Owner::Reconciler),
             unplaced: Default::default(),
+            stirred: Vec::new(),
             log_requests: Default::default(),
             restores: settings.restore,
         };

@@ -18,6 +18,7 @@ impl Reconciler {
             return;
         }
         if let Ok(record) = self.records.get(slot) {
+            self.note_outside(slot, &record);
             self.emit(slot, &record, EventKind::Ended(ending));
             if is_abandonment {
                 // No entry names those. If they cannot be read now, their next review drops them.
@@ -65,6 +66,7 @@ impl Reconciler {
         if let Some(record) = record.filter(|_| self.records.catalog[slot].is_in_doubt) {
             self.wake_holders(record, Entry::is_conflicted);
         }
+        record.inspect(|record| self.note_outside(slot, record));
         self.log_requests.buried.remove(&self.records.catalog[slot].serial);
         self.work_queue.remove(self.records.catalog.rank(slot));
         self.work_queue.unmark_bulky(slot, &self.records.catalog);

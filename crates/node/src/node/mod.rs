@@ -12,6 +12,7 @@ mod group;
 mod heartbeats;
 mod links;
 mod moving;
+mod outside;
 mod pooling;
 mod prices;
 mod readiness;
@@ -385,6 +386,7 @@ impl Node {
         self.feed_saved_from_log();
         self.pass_on_news();
         self.apply_saved_effects();
+        self.log_kept_out();
         if let Some(group) = &mut self.group {
             group.drain_outputs(&self.saved, &mut self.outbox, &mut self.outputs, self.clock.now);
         }

@@ -83,7 +83,7 @@ impl Node {
                 batch.iter().map(|(Change::Added { tx, .. } | Change::Removed { tx, .. })| tx);
             prefetch::touch_ids(txs);
             for change in batch {
-                self.pool_log.record(change);
+                self.log_pool_change(change);
                 self.gossip.handle_pool_change(change, self.clock.now);
                 self.intake.handle_pool_change(change);
                 self.delivery.handle_pool_change(change);

@@ -53,6 +53,8 @@ pub(super) struct Reconciler {
     pub(super) checks: Checks<Checked>,
     /// The new records that are not placed yet, because their signatures had to be verified first.
     pub(super) unplaced: BTreeSet<RecordSlot>,
+    /// See [`Saved::take_stirred`](crate::Saved::take_stirred).
+    pub(super) stirred: Vec<Txid>,
     pub(super) log_requests: LogRequests,
     pub(super) incomplete: Option<Incomplete>,
     /// See [`SavedSettings::restore`](crate::SavedSettings::restore).
@@ -167,6 +169,7 @@ impl Reconciler {
         cx: &Context<'_>,
     ) -> Result<Option<Judged>, StorageError> {
         let judged = self.with_ancestors(slot, record, cx)?;
+        self.note_outside(slot, &judged.record);
         match judged.outlook.chain_status() {
             ChainStatus::Open => self.revive(&judged),
             ChainStatus::Confirmed { rung, height } => {
@@ -521,6 +524,7 @@ impl Reconciler {
         cache.ask_for(cache.parcel(slot).filter(|_| is_back).map(Effect::Retry));
         // Our peers have heard of it before. They may have dropped it, even while we were down.
         cache.ask_for(was_readmitted.then(|| Effect::Reoffer(shown.txs.clone())));
+        self.note_outside(slot, &shown.record);
         if is_back || was_readmitted {
             self.emit(slot, &shown.record, EventKind::Restored);
         }

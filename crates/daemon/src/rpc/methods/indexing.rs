@@ -5,21 +5,23 @@ use std::ops::ControlFlow;
 
 use bitcoin::ScriptBuf;
 use ferro_chain::{ChainView, History, Tx, Txid};
-use ferro_node::{Node, PoolChange};
-use ferro_pool::{Pool, Survey};
+use ferro_node::{Node, PoolChange, StorageError};
+use ferro_pool::Survey;
 
 use super::chain::{body_of, find_block};
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::feed::{BlockScripts, MAX_POOL_ENTRIES, PackedScripts, PoolChanges, PoolEntry};
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
 use crate::rpc::turns::Errand;
 
 /// A page of a block covers about this much of it, and keeps a worker for some 20 ms.
 const PAGE_BYTES: usize = 2 << 20;
 /// Stops large transactions from holding the main loop while their parents are looked up.
 const MAX_ENTRY_BYTES: usize = 1 << 20;
+/// What it counts for to read a transaction from its saved record.
+const RECORD_BYTES: usize = 8 << 10;
 
 pub(super) const METHODS: &[Method] = &[
     Method {
@@ -92,72 +94,101 @@ fn getpoolchanges(args: &Args) -> Result<Plan, RpcError> {
     let cursor: Option<u64> = args.optional("cursor")?;
     let mut wanted: Vec<Txid> = args.optional("wanted")?.unwrap_or_default();
     wanted.truncate(MAX_POOL_ENTRIES);
-    Ok(Plan::sliced((wanted, Survey::default()), move |node, (wanted, mut survey)| {
-        if let Some(changes) = cursor.and_then(|cursor| node.pool_log().since(cursor)) {
-            let added = changes.iter().filter(|change| change.is_added).map(|change| change.txid);
-            let found = look_up(node.pool(), wanted.into_iter().chain(added));
-            return ControlFlow::Break(answer(node, Since::Cursor(changes), found));
-        }
-        if !node.pool().survey(&mut survey, |entry| entry.tx.txid()) {
-            return ControlFlow::Continue((wanted, survey));
-        }
-        let found = look_up(node.pool(), wanted.into_iter());
-        ControlFlow::Break(answer(node, Since::Empty(survey), found))
-    })
-    .in_turn(Errand::Feeding))
+    let slice = move |node: &Node, (wanted, mut listing): (Vec<Txid>, Listing)| {
+        let since = match cursor.and_then(|cursor| node.pool_log().since(cursor)) {
+            Some(changes) => Ok(Since { changes, whole: None }),
+            None => match listing.advance(node).transpose() {
+                Some(changes) => changes.map(|changes| Since { changes, whole: Some(listing) }),
+                None => return ControlFlow::Continue((wanted, listing)),
+            },
+        };
+        let found = since.and_then(|mut since| Ok((look_up(node, wanted, &mut since)?, since)));
+        let found = found.map_err(|error| storage_failed(&error));
+        ControlFlow::Break(found.and_then(|(found, since)| answer(node, since, found)))
+    };
+    Ok(Plan::sliced((wanted, Listing::default()), slice).in_turn(Errand::Feeding))
 }
 
-/// How the pool came to be as it is.
-enum Since {
-    Cursor(Vec<PoolChange>),
-    Empty(Survey<Txid>),
+/// How the pool came to be as it is: by changes to what the caller knows, or else to a new listing.
+struct Since {
+    whole: Option<Listing>,
+    changes: Vec<PoolChange>,
 }
 
-/// A pooled transaction, and for each input its parent, if that is pooled too.
+/// The saved transactions that are kept out of the pool, and then the pooled ones.
+#[derive(Default)]
+struct Listing {
+    began_at: Option<u64>,
+    next_record: Option<usize>,
+    kept_out: Vec<Txid>,
+    pooled: Survey<Txid>,
+}
+
+impl Listing {
+    /// Does one slice. After the last, it returns what has changed since the first.
+    fn advance(&mut self, node: &Node) -> Result<Option<Vec<PoolChange>>, StorageError> {
+        let now = node.pool_log().cursor();
+        let began_at = *self.began_at.get_or_insert_with(|| {
+            (self.next_record, self.kept_out) = (Some(0), Vec::new());
+            now
+        });
+        if let Some(start) = self.next_record {
+            self.next_record = node.list_kept_out(start, &mut self.kept_out)?;
+        }
+        if self.next_record.is_some()
+            || !node.pool().survey(&mut self.pooled, |entry| entry.tx.txid())
+        {
+            return Ok(None);
+        }
+        // If the log no longer reaches back so far, the records are gone through again.
+        self.began_at = None;
+        Ok(node.pool_log().since(began_at))
+    }
+}
+
+/// An unconfirmed transaction, and for each input its parent, if that is unconfirmed too.
 struct Found {
     tx: Tx,
-    fee_sat: u64,
     parents: Vec<Option<Tx>>,
 }
 
-fn look_up(pool: &Pool, txids: impl Iterator<Item = Txid>) -> Vec<Found> {
-    let entry_of = |txid: Txid| pool.entry(pool.key_of(&txid)?);
+/// Finds the first of the `wanted` and the added. Those that have gone are told as changes.
+fn look_up(node: &Node, wanted: Vec<Txid>, since: &mut Since) -> Result<Vec<Found>, StorageError> {
+    let added = since.changes.iter().filter(|change| change.is_added).map(|change| change.txid);
     let (mut found, mut bytes) = (Vec::new(), 0);
-    for entry in txids.take(MAX_POOL_ENTRIES).filter_map(entry_of) {
-        let parents = entry.tx.outpoints().map(|spent| Some(entry_of(spent.txid)?.tx.clone()));
-        found.push(Found {
-            tx: entry.tx.clone(),
-            fee_sat: entry.fee_sat,
-            parents: parents.collect(),
-        });
-        bytes += entry.tx.bytes().len();
+    for txid in Vec::from_iter(wanted.into_iter().chain(added).take(MAX_POOL_ENTRIES)) {
+        let Some(tx) = node.unconfirmed_tx(txid)? else {
+            since.changes.push(PoolChange { txid, is_added: false });
+            continue;
+        };
+        let parents = tx.outpoints().map(|spent| node.unconfirmed_tx(spent.txid));
+        let parents = parents.collect::<Result<_, _>>()?;
+        bytes += tx.bytes().len() + if node.pool().contains(&txid) { 0 } else { RECORD_BYTES };
+        found.push(Found { tx, parents });
         if bytes > MAX_ENTRY_BYTES {
             break;
         }
     }
-    found
+    Ok(found)
 }
 
-fn answer(node: &Node, since: Since, found: Vec<Found>) -> Outcome {
+fn answer(node: &Node, Since { whole, changes }: Since, found: Vec<Found>) -> Outcome {
     let (cursor, tip) = (node.pool_log().cursor(), node.chain().tip());
     let (history, may_be_stale) = (node.chain().history(), node.freshness().is_stale);
-    let is_settled = !node.pool().wants_tidying();
-    let is_quiet = matches!(&since, Since::Cursor(changes) if changes.is_empty());
+    let is_settled = node.is_pool_log_settled();
+    let is_quiet = whole.is_none() && changes.is_empty();
     Answer::later(if is_quiet && found.is_empty() { 0 } else { usize::MAX }, move || {
-        let is_whole = matches!(since, Since::Empty(_));
-        let (added, removed) = match since {
-            Since::Empty(survey) => (survey.into_items().collect(), Default::default()),
-            Since::Cursor(changes) => {
-                let last = changes.iter().map(|change| (change.txid, change.is_added));
-                let last: HashMap<Txid, bool> = last.collect();
-                let txids_with = |outcome: bool| {
-                    last.iter()
-                        .filter(move |(_, is_added)| **is_added == outcome)
-                        .map(|(id, _)| *id)
-                };
-                (txids_with(true).collect(), txids_with(false).collect())
-            }
+        let is_whole = whole.is_some();
+        let Listing { kept_out, pooled, .. } = whole.unwrap_or_default();
+        let last = changes.iter().map(|change| (change.txid, change.is_added));
+        let last: HashMap<Txid, bool> =
+            kept_out.into_iter().map(|txid| (txid, true)).chain(last).collect();
+        let txids_with = |outcome: bool| {
+            last.iter().filter(move |(_, is_added)| **is_added == outcome).map(|(id, _)| *id)
         };
+        let unchanged = pooled.into_items().filter(|txid| !last.contains_key(txid));
+        let added = unchanged.chain(txids_with(true)).collect();
+        let removed = txids_with(false).filter(|_| !is_whole).collect();
         let entries = found.iter().filter_map(|found| describe(found, &history)).collect();
         let (bestblockhash, height) = (tip.hash, tip.height);
         Ok(PoolChanges {
@@ -176,16 +207,21 @@ fn answer(node: &Node, since: Since, found: Vec<Found>) -> Outcome {
 
 /// `None` if a reorganization has just taken a coin away. The caller asks again.
 fn describe(found: &Found, history: &History) -> Option<PoolEntry> {
-    let Found { tx, fee_sat, parents } = found;
+    let Found { tx, parents } = found;
     let mut scripts =
         Vec::from_iter(tx.outputs().map(|paid| ScriptBuf::from(paid.script.to_vec())));
+    let mut spent_sat = 0;
     for (spent, parent) in tx.outpoints().zip(parents) {
-        scripts.push(ScriptBuf::from(match parent {
-            Some(parent) => parent.output(spent.vout)?.script.to_vec(),
-            None => history.output(&spent)?.script.to_vec(),
-        }));
+        let coin = match parent {
+            Some(parent) => parent.coin(spent.vout, 0)?,
+            None => history.output(&spent)?,
+        };
+        scripts.push(ScriptBuf::from(coin.script.to_vec()));
+        spent_sat += coin.value_sat;
     }
+    // An imported record may be invalid.
+    let fee_sat = tx.outputs().fold(spent_sat, |left, paid| left.saturating_sub(paid.value_sat));
     let parents: HashSet<Txid> = tx.outpoints().map(|spent| spent.txid).collect();
     let parents = Vec::from_iter(parents);
-    Some(PoolEntry { txid: tx.txid(), fee_sat: *fee_sat, vsize: tx.vsize(), parents, scripts })
+    Some(PoolEntry { txid: tx.txid(), fee_sat, vsize: tx.vsize(), parents, scripts })
 }

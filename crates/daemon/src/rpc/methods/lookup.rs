@@ -1,7 +1,7 @@
 //! Finding a transaction or a coin, in the pool or the chain.
 
 use ferro_chain::{BlockHash, Chain, ChainView, Coin, HeaderId, OutPoint, Tx, Txid};
-use ferro_node::Node;
+use ferro_node::{Node, StorageError};
 use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
@@ -79,15 +79,11 @@ fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
     let Verbosity(verbosity) = args.optional("verbosity")?.unwrap_or(Verbosity(0));
     let block: Option<BlockHash> = args.optional("blockhash")?;
     Ok(Plan::read(move |node| {
-        let (pool, chain) = (node.pool(), node.chain());
+        let chain = node.chain();
         if let Some(hash) = block {
             return confirmed(chain, find_block(chain, &hash)?, Search::Txid(txid), verbosity);
         }
-        let unconfirmed = match pool.key_of(&txid).and_then(|key| pool.tx(key)) {
-            Some(tx) => Some(tx.clone()),
-            None => node.saved_tx_kept_out(txid).map_err(|error| storage_failed(&error))?,
-        };
-        if let Some(tx) = unconfirmed {
+        if let Some(tx) = node.unconfirmed_tx(txid).map_err(|error| storage_failed(&error))? {
             return Answer::later(parts_of(&tx), move || {
                 Ok(if verbosity == 0 {
                     Found::hex(&tx)
@@ -195,8 +191,11 @@ fn gettxout(args: &Args) -> Result<Plan, RpcError> {
     let with_pool = args.optional("include_mempool")?.unwrap_or(true);
     Ok(Plan::read(move |node| {
         let tip = node.chain().tip();
-        let coin =
-            if with_pool { coin_after_pool(node, &outpoint) } else { node.chain().coin(&outpoint) };
+        let coin = if with_pool {
+            coin_after_pool(node, outpoint).map_err(|error| storage_failed(&error))?
+        } else {
+            node.chain().coin(&outpoint)
+        };
         Answer::later(1, move || {
             Ok(coin.map(|coin| Unspent {
                 bestblock: tip.hash.into(),
@@ -209,12 +208,11 @@ fn gettxout(args: &Args) -> Result<Plan, RpcError> {
     }))
 }
 
-/// The coin as it would be if the whole pool were the next block.
-fn coin_after_pool(node: &Node, outpoint: &OutPoint) -> Option<Coin> {
-    let (pool, chain) = (node.pool(), node.chain());
-    match pool.key_of(&outpoint.txid) {
-        _ if pool.spender(outpoint).is_some() => None,
-        Some(key) => pool.tx(key)?.coin(outpoint.vout, chain.tip().height + 1),
-        None => chain.coin(outpoint),
-    }
+/// The coin as it would be if the whole pool, and what is saved beside it, were the next block.
+fn coin_after_pool(node: &Node, outpoint: OutPoint) -> Result<Option<Coin>, StorageError> {
+    Ok(match node.unconfirmed_tx(outpoint.txid)? {
+        _ if node.unconfirmed_spender(outpoint)?.is_some() => None,
+        Some(tx) => tx.coin(outpoint.vout, node.chain().tip().height + 1),
+        None => node.chain().coin(&outpoint),
+    })
 }

@@ -13,7 +13,7 @@ use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, Lazy};
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Outcome, Plan};
+use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
 use crate::rpc::turns::Errand;
 
 /// Confirmed spends have no index, so blocks are read. Stops one call from reading the whole chain.
@@ -92,8 +92,9 @@ fn find_spenders(node: &Node, outputs: Vec<OutPoint>, gone: Gone, with_hex: bool
         spendingtx: Option<Hex<Vec<u8>>>,
         blockhash: Option<Id>,
     }
-    let pooled = |outpoint| node.pool().tx(node.pool().spender(outpoint)?).cloned();
-    let pooled: Vec<Option<Tx>> = outputs.iter().map(pooled).collect();
+    let pooled = outputs.iter().map(|outpoint| node.unconfirmed_spender(*outpoint));
+    let pooled: Vec<_> =
+        pooled.collect::<Result<_, _>>().map_err(|error| storage_failed(&error))?;
     let search = BlockSearch::new(node.chain(), gone.made_at);
     let (items, reads_disk) =
         (if with_hex { usize::MAX } else { outputs.len() }, !search.blocks.is_empty());

@@ -1,0 +1,69 @@
+//! Shows readers the saved transactions that the pool has no room for, as if it had.
+
+use std::time::Duration;
+
+use ferro_chain::{OutPoint, Tx, Txid};
+use ferro_pool::{Change, RemoveCause};
+
+use crate::{Node, StorageError};
+
+/// For so long after a block, an index waits for those to be judged by it. A herd can take far longer.
+const JUDGING_TIME: Duration = Duration::from_secs(1);
+
+impl Node {
+    /// What spends `coin`, if that is pooled or [kept out](Self::saved_tx_kept_out).
+    pub fn unconfirmed_spender(&self, coin: OutPoint) -> Result<Option<Tx>, StorageError> {
+        match self.pool.spender(&coin) {
+            Some(key) => Ok(self.pool.tx(key).cloned()),
+            None => self.saved.kept_out_spender(coin, &self.pool, &self.chain),
+        }
+    }
+
+    /// A transaction that is pooled or kept out.
+    pub fn unconfirmed_tx(&self, txid: Txid) -> Result<Option<Tx>, StorageError> {
+        match self.pool.key_of(&txid) {
+            Some(key) => Ok(self.pool.tx(key).cloned()),
+            None => self.saved_tx_kept_out(txid),
+        }
+    }
+
+    /// Adds one slice of all kept-out transactions to `txids`, and returns where the next begins.
+    pub fn list_kept_out(
+        &self,
+        start: usize,
+        txids: &mut Vec<Txid>,
+    ) -> Result<Option<usize>, StorageError> {
+        self.saved.list_kept_out(start, txids, (&self.pool, &self.chain))
+    }
+
+    /// Whether the [log](Self::pool_log) has all the changes that the tip has caused.
+    pub fn is_pool_log_settled(&self) -> bool {
+        let is_judging =
+            self.saved.is_outside_behind() && self.clock.now < self.tip_moved + JUDGING_TIME;
+        !self.pool.wants_tidying() && !is_judging
+    }
+
+    pub(super) fn log_pool_change(&mut self, change: &Change) {
+        match change {
+            Change::Added { tx, .. } => self.pool_log.record(tx.txid(), || true),
+            Change::Removed { tx, cause: RemoveCause::Confirmed, .. } => {
+                self.pool_log.record(tx.txid(), || false)
+            }
+            Change::Removed { tx, .. } => self.log_whether_kept_out(tx.txid()),
+        }
+    }
+
+    pub(super) fn log_kept_out(&mut self) {
+        for txid in self.saved.take_stirred() {
+            if !self.pool.contains(&txid) {
+                self.log_whether_kept_out(txid);
+            }
+        }
+    }
+
+    /// One that cannot be read counts as there, so that the reader asks about it.
+    fn log_whether_kept_out(&mut self, txid: Txid) {
+        let family = || self.saved.kept_out(txid, &self.pool, &self.chain);
+        self.pool_log.record(txid, || !family().is_ok_and(|family| family.is_empty()));
+    }
+}
