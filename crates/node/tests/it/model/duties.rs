@@ -23,7 +23,7 @@ impl Duties {
             |old: &Tx| new.rungs.iter().all(|rung| meets(rung, old)) && !new.always_has(old);
         self.0.retain(|_, duty| !is_replaced(duty.rungs[0].child()));
         if new.is_import && new.presence != Presence::Saved {
-            self.release(new);
+            self.release(new, |_| false);
         } else if new.presence == Presence::Saved && !new.is_import {
             for tx in new.rungs[0].members.iter().filter(|tx| new.always_has(tx)) {
                 self.0.insert(tx.txid(), Record::package(vec![tx.clone()], true));
@@ -31,9 +31,9 @@ impl Duties {
         }
     }
 
-    /// A package is abandoned whole.
-    pub fn release(&mut self, record: &Record) {
-        self.0.retain(|txid, _| !record.holds(txid));
+    /// A package is abandoned whole, but for what `is_wanted` in another.
+    pub fn release(&mut self, record: &Record, is_wanted: impl Fn(&Tx) -> bool) {
+        self.0.retain(|txid, duty| !record.holds(txid) || is_wanted(duty.rungs[0].child()));
     }
 
     pub fn clear(&mut self) {

@@ -96,7 +96,12 @@ impl Records {
             let txid = abandonment.name.txids[0];
             let holders = Vec::from_iter(self.live().filter(|record| record.holds(&txid)).cloned());
             for holder in holders.iter().chain([&abandonment]) {
-                self.duties.release(holder);
+                let stays = |other: &&Record| {
+                    other.presence == Presence::Saved && !other.is_remainder && !other.holds(&txid)
+                };
+                self.duties.release(holder, |tx| {
+                    self.all.iter().filter(stays).any(|other| other.always_has(tx))
+                });
                 // What is left of a conflicted package goes with it.
                 let is_its_own = |record: &&mut Record| {
                     record.is_remainder
