@@ -8,6 +8,7 @@ use super::draft::{PendingRecord, Then, imported_progress, keep_ancestors, settl
 use super::request::ImportOutcome;
 use super::stop::Stop;
 use super::survey::Survey;
+use super::witnesses::keep_lighter;
 use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState, Serial};
@@ -149,10 +150,12 @@ pub(super) fn needless(
 }
 
 /// Gives an import the witnesses of `own` that are known to be valid. A forged one in their place would
-/// keep the package out for good.
+/// keep the package out for good. A lighter one stays if the pool finds it valid.
 fn keep_witnesses(import: &mut Record, own: &Record, cx: &Context<'_>) {
     let txs = Vec::from_iter(own.all_txs().cloned());
     let proven = if own.is_verified { txs } else { cx.pool.sendable(&txs, false, cx.chain) };
+    let offered = Record { is_verified: false, ..import.clone() };
     import.take_witnesses(&proven);
     import.is_verified = own.is_verified && import.all_txs().all(|tx| proven.contains(tx));
+    keep_lighter(import, &offered, cx);
 }

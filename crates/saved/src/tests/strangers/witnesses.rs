@@ -59,6 +59,19 @@ fn a_bump_keeps_the_lighter_witness_of_the_parent_that_it_takes_over() {
 }
 
 #[test]
+fn an_import_keeps_the_lighter_witness_whoever_has_it() {
+    let [light, heavy] = twins(spend(&[coin(0)], 20_000));
+    for [own, imported] in [[&light, &heavy], [&heavy, &light]] {
+        let [mut rig, mut source] = [(); 2].map(|()| Rig::new(Limits::default()));
+        rig.submit(&[own]).unwrap();
+        source.settle();
+        source.submit(&[imported]).unwrap();
+        rig.import(&source.exports()[0]);
+        rig.assert_saved_as(&light);
+    }
+}
+
+#[test]
 fn the_lighter_of_two_refused_twins_is_remembered() {
     let [light, heavy] = twins(spend(&[coin(0)], 0));
     for order in [[&light, &heavy], [&heavy, &light]] {
