@@ -1,21 +1,24 @@
 # lack-of-descriptors-passes-for-damage
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `lack_of_descriptors_does_not_mark_a_sound_store`
-- **Tests:** none
-
-## Known issue
-
-A sound store is `incomplete`, so its ladders stop.
+- **Tests:** `a_lack_of_descriptors_or_memory_fails_the_start_and_is_no_damage`
 
 ## How it showed
 
-- **Steps:** Start once with a low soft limit and a high hard limit. Start again as usual.
-- **Expected:** A healthy node. **Got:** The first start logs "damaged: Too many open files", and fails. Later starts are `incomplete`.
+One start with a soft limit of 26 open files left a sound store marked `incomplete`.
 
 ## Cause
 
-The limit is raised only after the store is opened (`crates/daemon/src/start.rs:72`, `:85`). `Remains::find` (`crates/store/src/saved/salvage.rs:47`) takes any failed open for an unread file. Lines are those of 5c6418f6.
+The limit was raised only after the store was opened, and any file that would not open was taken for an unreadable one.
+
+## Fix
+
+The limit is raised first. A lack of descriptors or memory fails the start and changes nothing. That holds for the segments, the note of the log's end, the file `store`, and `ferro node --salvage`.
+
+## Cost
+
+None.

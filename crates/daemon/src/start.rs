@@ -66,6 +66,7 @@ fn serve(
     let runtime = Arc::new(Builder::new_current_thread().enable_all().build()?);
     let _entered = runtime.enter();
     handle_signals(&handle)?;
+    let files = raise_file_limit();
     let has_limit =
         config.node.chain.keep_blocks.is_some() || config.node.chain.keep_bytes.is_some();
     let (storage, mut disk) =
@@ -82,7 +83,6 @@ fn serve(
     own.for_each(|node| hosts.names.keep_literal(node.contact()));
 
     let identity = Identity::from_secret(config.secret.0);
-    let files = raise_file_limit();
     let (transport, address) = listen(&config, &identity)?;
 
     let mut settings = config.settings(address.port());

@@ -135,10 +135,14 @@ impl Storage {
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
         let (identity, reader) = (self.identity.clone(), self.saved.reader());
-        self.saved.write_or_spare(write.changes, write.spares, write.ladders, move |result| {
+        let done = move |result: Result<(), SavedError>| {
             identity.advance(reader.position());
             node.request(Request::Input(Input::Written(write.id, result.map_err(storage_error))));
-        });
+        };
+        match write.is_ending {
+            true => self.saved.write_ending(write.changes, write.ladders, done),
+            false => self.saved.write_or_spare(write.changes, write.spares, write.ladders, done),
+        }
     }
 
     /// Clears the mark after every write so far. If a crash comes first, the next start still has it.

@@ -16,6 +16,8 @@ pub struct Write {
     pub spares: Vec<(u64, Vec<u8>)>,
     /// How many ladders are saved or being saved. The disk is to hold room for a spare of each.
     pub ladders: u64,
+    /// Whether a wallet ends something by it, which a full disk should not prevent.
+    pub is_ending: bool,
 }
 
 /// Why a [`Write`] or a read of saved records failed, in words for the operator.

@@ -5,6 +5,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 use crate::checksum::{append_checksum, strip_checksum};
 
 /// The modes of what only its owner may read.
@@ -66,9 +68,25 @@ impl DataDir {
 
     /// What was last [remembered](Self::remember) as `name`, unless it is missing or damaged.
     pub fn recall(&self, name: &str) -> Option<Vec<u8>> {
-        let checksummed = fs::read(self.path.join(name)).ok()?;
-        strip_checksum(&checksummed, 0).map(|(bytes, _)| bytes.to_vec())
+        self.try_recall(name).ok().flatten()
     }
+
+    /// The same, but it fails if the process lacks the means to look.
+    pub fn try_recall(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        let checksummed = unless_at_fault(fs::read(self.path.join(name)))?.unwrap_or_default();
+        Ok(strip_checksum(&checksummed, 0).map(|(bytes, _)| bytes.to_vec()))
+    }
+}
+
+/// Whether the process or the system is out of file descriptors or memory. That says nothing about any file.
+pub fn is_shortage(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}
+
+/// `None` if the file is to blame for the error. It fails only for a [shortage](is_shortage).
+pub fn unless_at_fault<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if is_shortage(&error) { Err(error) } else { Ok(None) })
 }
 
 impl Note {

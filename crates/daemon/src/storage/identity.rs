@@ -45,7 +45,7 @@ struct Facts {
 impl Identity {
     /// Reads the file. If that is damaged or has gone, it may have held a mark.
     pub fn load(dir: Arc<DataDir>) -> io::Result<Self> {
-        let state = match dir.recall(FILE).and_then(|bytes| Facts::decode(&bytes).ok()) {
+        let state = match dir.try_recall(FILE)?.and_then(|bytes| Facts::decode(&bytes).ok()) {
             Some(facts) => State { facts, note: dir.open_note(FILE).ok() },
             None => {
                 let id = recall_id(&dir).map_or_else(draw_id, Ok)?;

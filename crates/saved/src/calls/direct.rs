@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::disk::format::RecordState;
 use crate::reconciler::Reconciler;
 use crate::records::Records;
-use crate::{CallId, Import, Reply, StorageError, WriteId};
+use crate::{CallId, Import, Reply, StorageError, Submitter, WriteId};
 
 /// The most times that a ladder's record state is rewritten before the reply, in case the price keeps
 /// moving. After that the reply goes first, and the record state follows.
@@ -246,7 +246,8 @@ impl Calls {
             (saving.entries[0].has_record_state, saving.revisions) = (true, saving.revisions + 1);
             let record_state =
                 (saving.entries[0].serial.state_key(), Some(saving.draft.record_state.encode()));
-            let write = reconciler.records.store.write(vec![record_state]);
+            let write =
+                reconciler.records.store.write_call(vec![record_state], is_ending(&saving.draft));
             self.direct.pending.push_back((write, Pending::Save(ticket, saving)));
             return false;
         }
@@ -353,7 +354,7 @@ impl Calls {
         }
         self.writing.add(&entries);
         let changes = puts.into_iter().map(|(key, bytes)| (key, Some(bytes))).collect();
-        Ok((records.store.write(changes), draft, remainders, entries))
+        Ok((records.store.write_call(changes, is_ending(&draft)), draft, remainders, entries))
     }
 
     fn undo(
@@ -394,6 +395,11 @@ fn draft_import(
 ) -> Result<PendingRecord, Stop> {
     let survey = import::survey((&import.body.record, import.record_state), reconciler, cx)?;
     import::draft(import, &survey, false, reconciler, cx)
+}
+
+/// A stranger could use up the room that a full disk has for those.
+fn is_ending(draft: &PendingRecord) -> bool {
+    draft.body.record.submitter == Submitter::Wallet && !draft.relations.ends.is_empty()
 }
 
 /// Each key is deleted twice, which tells a salvage that no later copy can have been lost.

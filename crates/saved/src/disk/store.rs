@@ -145,6 +145,13 @@ impl Store {
         self.write_or_spare(changes, Vec::new())
     }
 
+    /// The same for one that [may be an ending](Write::is_ending).
+    pub fn write_call(&mut self, changes: Vec<(u64, Option<Vec<u8>>)>, is_ending: bool) -> WriteId {
+        let id = self.write(changes);
+        self.writes.back_mut().expect("it was just added").is_ending = is_ending;
+        id
+    }
+
     pub fn put_later(&mut self, key: u64, bytes: Vec<u8>) {
         self.deletions.remove(&key);
         self.put_bytes += bytes.len();
@@ -290,7 +297,7 @@ impl Store {
     ) -> WriteId {
         let id = self.next_write;
         self.next_write.0 += 1;
-        self.writes.push_back(Write { id, changes, spares, ladders: 0 });
+        self.writes.push_back(Write { id, changes, spares, ladders: 0, is_ending: false });
         id
     }
 

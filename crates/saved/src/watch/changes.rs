@@ -158,8 +158,12 @@ impl Changes {
             None => match entry.replaced(table, &records.store) {
                 Ok(replaced) => {
                     records.take_serial();
+                    let is_ending = entry
+                        .rows
+                        .iter()
+                        .any(|(_, row)| row.as_ref().is_none_or(|row| row.item.is_tombstone()));
                     Way::Written(
-                        records.store.write(entry.changes(&replaced)),
+                        records.store.write_call(entry.changes(&replaced), is_ending),
                         Box::new(Judged(entry, replaced)),
                     )
                 }

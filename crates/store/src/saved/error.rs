@@ -3,6 +3,8 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::dir::is_shortage;
+
 /// Why the saved records cannot be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SavedError {
@@ -45,6 +47,11 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Such a failure is no reason to salvage.
+    pub fn is_shortage(&self) -> bool {
+        matches!(self, Self::Io(error) if is_shortage(error))
+    }
+
     pub fn detail(&self) -> String {
         match self {
             Self::Io(error) | Self::InDoubt(error) => error.to_string(),

@@ -16,6 +16,7 @@ use super::reader::SavedReader;
 use super::replay::replay;
 use super::segment::Segment;
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
+use crate::dir::is_shortage;
 
 /// Holds the log's end as of the last acknowledgement. It is not synced with each commit, which
 /// would double the wait, so after a power cut it may be a second behind. It is never ahead.
@@ -292,7 +293,7 @@ impl Drop for Log {
 /// The log can do without what a note has held, so one that will not open gives way to a new one.
 fn open_note(dir: &dyn Directory) -> io::Result<Arc<dyn DiskFile>> {
     dir.open_with_retry(NOTE_FILE).or_else(|error| {
-        if !dir.has(NOTE_FILE)? {
+        if is_shortage(&error) || !dir.has(NOTE_FILE)? {
             return Err(error);
         }
         dir.set_aside(NOTE_FILE, DAMAGED).map_err(|_| error)?;

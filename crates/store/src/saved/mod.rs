@@ -73,6 +73,7 @@ struct Write {
     changes: Vec<Change>,
     spares: Vec<Record>,
     most_spares: u64,
+    is_ending: bool,
     done: Box<dyn FnOnce(Result<(), SavedError>) + Send>,
 }
 
@@ -180,10 +181,29 @@ impl SavedStore {
         most_spares: u64,
         done: impl FnOnce(Result<(), SavedError>) + Send + 'static,
     ) {
+        self.send(Write { changes, spares, most_spares, is_ending: false, done: Box::new(done) });
+    }
+
+    /// The same for a write that ends a record without deleting it. It may use a part of the reserve.
+    pub fn write_ending(
+        &self,
+        changes: Vec<Change>,
+        most_spares: u64,
+        done: impl FnOnce(Result<(), SavedError>) + Send + 'static,
+    ) {
+        let (spares, done) = (Vec::new(), Box::new(done));
+        self.send(Write { changes, spares, most_spares, is_ending: true, done });
+    }
+
+    fn send(&self, write: Write) {
         let queue = self.queue.as_ref().expect("only dropping takes the queue");
-        queue
-            .send(Write { changes, spares, most_spares, done: Box::new(done) })
-            .expect("the writer outlives the queue");
+        queue.send(write).expect("the writer outlives the queue");
+    }
+}
+
+impl Write {
+    fn add_to(&self, draft: &mut EntryBuilder) {
+        self.changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));
     }
 }
 
@@ -276,7 +296,7 @@ fn commit_group(
     }
     let others = writes.try_iter().take(if reserve.is_short() { 0 } else { usize::MAX });
     for write in [first].into_iter().chain(others) {
-        write.changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));
+        write.add_to(&mut draft);
         reserve.expect_names(write.most_spares);
         group.push(write);
         if draft.size() >= GROUP_BYTES {
@@ -289,14 +309,22 @@ fn commit_group(
         false => reserve.keep(log, |log| log.commit(draft)),
     };
     let result = result.map_err(|failure| failure.at(log.reader().path()));
+    let lacked_room = !may_borrow && reserve.is_short();
     for write in group {
+        let mut result = result.clone();
+        if lacked_room && write.is_ending {
+            let mut draft = EntryBuilder::new();
+            write.add_to(&mut draft);
+            let lent = reserve.lend_to_ending(log, |log| log.commit(draft.clone()));
+            result = lent.map_err(|failure| failure.at(log.reader().path()));
+        }
         match result {
             Ok(()) => {
                 write.changes.iter().for_each(|(key, _)| spares.forget(*key, log.directory()))
             }
             Err(_) => spares.keep(write.spares, log.directory()),
         }
-        (write.done)(result.clone());
+        (write.done)(result);
     }
     bytes
 }

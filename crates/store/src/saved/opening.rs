@@ -48,6 +48,7 @@ pub fn salvage_log(
         Ok(log) => {
             return Ok(Salvaged { kept: log.reader().locate_from(0).count(), damage: Vec::new() });
         }
+        Err(failure) if failure.is_shortage() => return Err(failure),
         Err(failure) => failure,
     };
     if let Some(remains) = OldRemains::find(&*dir()?)? {
@@ -69,6 +70,7 @@ pub fn open_or_salvage_log(
 ) -> Result<Opened, Failure> {
     let failure = match open_log(dir()?, path) {
         Ok(log) => return Ok(Opened::Sound(log)),
+        Err(failure) if failure.is_shortage() => return Err(failure),
         Err(failure) => failure,
     };
     // A bad sector is an error of the system.

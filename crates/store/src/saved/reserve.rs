@@ -1,4 +1,4 @@
-//! Room on the disk that only deleting, and a ladder's climb, may use.
+//! Room on the disk that only deleting, a ladder's climb and the ending of a record may use.
 //!
 //! A deletion is an entry too, and a file can go only once its live records have been copied. So a log
 //! that had filled its disk could never give any of it back. A part is kept from the log, for
@@ -66,6 +66,24 @@ impl Reserve {
     pub fn lend(
         &mut self,
         log: &mut Log,
+        free: impl FnMut(&mut Log) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        self.lend_all_but(0, log, free)
+    }
+
+    /// The same for a fee bump or an abandonment. Those give nothing back, so they must leave most of the room.
+    pub fn lend_to_ending(
+        &mut self,
+        log: &mut Log,
+        save: impl FnMut(&mut Log) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        self.lend_all_but(bytes_for(log) / 4 * 3, log, save)
+    }
+
+    fn lend_all_but(
+        &mut self,
+        kept_bytes: u64,
+        log: &mut Log,
         mut free: impl FnMut(&mut Log) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
         let mut freed = free(log);
@@ -74,9 +92,9 @@ impl Reserve {
             // An earlier run may have left a reserve.
             _ = self.fill(log);
             let for_names = u64::from(self.guards_names) * self.bytes_for_names(log);
-            let for_names = for_names.max(self.pinned_bytes);
-            while self.held_bytes > for_names && freed.as_ref().is_err_and(is_for_lack_of_room) {
-                self.shrink_to(self.held_bytes.saturating_sub(GROWTH_BYTES).max(for_names), log);
+            let least = kept_bytes + for_names.max(self.pinned_bytes);
+            while self.held_bytes > least && freed.as_ref().is_err_and(is_for_lack_of_room) {
+                self.shrink_to(self.held_bytes.saturating_sub(GROWTH_BYTES).max(least), log);
                 freed = free(log);
             }
         }

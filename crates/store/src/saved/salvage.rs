@@ -14,6 +14,7 @@ use super::index::Index;
 use super::log::{Log, NOTE_FILE, noted_end, read_note};
 use super::reader::SavedReader;
 use super::segment::{GROWTH_BYTES, Segment, name_of};
+use crate::dir::unless_at_fault;
 
 /// More than any segment holds. No position in a file of unknown size may be used again.
 const UNKNOWN_SIZE_BYTES: u64 = 1 << 36;
@@ -44,16 +45,16 @@ impl Remains {
     pub fn find(dir: &dyn Directory) -> Result<Self, Failure> {
         let (mut opened, mut unread, mut index) = (Vec::new(), Vec::new(), Index::default());
         for start in Segment::starts(dir)? {
-            match dir.open_with_retry(&name_of(start)) {
-                Ok(file) if is_readable(&*file) => opened.push(Segment::unchecked(start, file)?),
+            match unless_at_fault(dir.open_with_retry(&name_of(start)))? {
+                Some(file) if is_readable(&*file) => opened.push(Segment::unchecked(start, file)?),
                 _ => {
                     unread.push(name_of(start));
                     index.end = start + UNKNOWN_SIZE_BYTES;
                 }
             }
         }
-        let note = dir.open(NOTE_FILE).and_then(|note| read_note(&*note));
-        let is_away = opened.is_empty() && note.is_err();
+        let note = unless_at_fault(dir.open(NOTE_FILE).and_then(|note| read_note(&*note)))?;
+        let is_away = opened.is_empty() && note.is_none();
         let (segments, unstated_secret) = find_secrets(opened, &note.unwrap_or_default())?;
         let mut remains = Self { index, damage: Vec::new(), unstated_secret, unread, is_away };
         for (at, segment) in segments.iter().enumerate() {
@@ -124,7 +125,7 @@ impl Remains {
         while let Some(rest) = bytes.get(at..).filter(|rest| !entry::is_blank(rest)) {
             if let Found::Entry(_, entry) = entry::find(rest, segment.address(position(at))) {
                 // A record is deleted once a later copy has taken its place, and that copy may be what is lost.
-                // One that never took effect has no such copy, and is deleted twice in a row to say so.
+                // One that never took effect, or that a wallet has removed, has no such copy, and is deleted twice in a row to say so.
                 let mut last_deleted = None;
                 for change in entry::changes(entry) {
                     let deleted = change.checksummed.is_none().then_some(change.key);

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustix::io::Errno;
 
 use crate::saved::disk::{Directory, DiskFile, RESERVE_FILE};
 
@@ -35,6 +36,8 @@ struct State {
     /// Whether names take room: a page for each 20, as in a directory that is about half full.
     counts_names: bool,
     has_no_inodes: bool,
+    /// How many more files open before a few fail to.
+    shortage: Option<(i32, Errno)>,
     is_read_only: bool,
     is_unreadable: bool,
     /// The place of one file that cannot be read.
@@ -137,6 +140,10 @@ impl Disk {
         self.0.lock().unwrap().counts_names = true;
     }
 
+    pub fn run_short(&self, after_opens: i32, errno: Errno) {
+        self.0.lock().unwrap().shortage = Some((after_opens, errno));
+    }
+
     pub fn use_up_inodes(&self) {
         self.0.lock().unwrap().has_no_inodes = true;
     }
@@ -210,6 +217,12 @@ impl Directory for Disk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if let Some((opens, errno)) = &mut self.0.lock().unwrap().shortage {
+            *opens -= 1;
+            if (-4..0).contains(opens) {
+                return Err((*errno).into());
+            }
+        }
         if let State { is_read_only: true, names, .. } = &*self.0.lock().unwrap() {
             return Ok(Arc::new(OpenFile(self.clone(), names.cached[name])));
         }

@@ -206,7 +206,9 @@ fn on_a_full_disk(
     let write = |changes, spares| {
         let (done, result) = mpsc::channel();
         let done = Box::new(move |result| done.send(result).unwrap());
-        queue.send(Write { changes, spares, most_spares: ladders, done }).unwrap();
+        queue
+            .send(Write { changes, spares, most_spares: ladders, is_ending: false, done })
+            .unwrap();
         result.recv().unwrap().is_ok()
     };
     let mut keys = 0..;
@@ -308,7 +310,9 @@ fn spares_without_a_name_outlast_restarts_and_lending_until_the_log_takes_their_
         let changes = vec![put(200, 2 << 20), (201, None)];
         for changes in [changes.clone(), changes] {
             let done = Box::new(drop);
-            queue.send(Write { changes, spares: Vec::new(), most_spares: 0, done }).unwrap();
+            queue
+                .send(Write { changes, spares: Vec::new(), most_spares: 0, is_ending: false, done })
+                .unwrap();
         }
         drop(queue);
         run_writer(Fixture::start(disk.clone()).unwrap().log, spares, &writes, drop);

@@ -4,6 +4,7 @@ mod damage;
 mod disk;
 mod failures;
 mod salvage;
+mod shortages;
 
 use std::collections::BTreeMap;
 
