@@ -128,12 +128,11 @@ fn opens_whole(release: &str) {
     }
 }
 
-/// Gives the first relay the sample's backup.
-pub fn restore(network: &Network) {
-    let relay = &network[1].entry;
-    let mut restore = Command::new(FERRO);
-    restore.args(["packages", "restore", "--url", &relay.rpc, "--auth", &relay.auth]);
-    tools::output(restore.arg(network.dir().join("backup.jsonl")));
+/// Runs `ferro packages` at the first relay, on a file beside the nodes' directories.
+pub fn packages(network: &Network, words: &[&str], file: &str) {
+    let (relay, mut command) = (&network[1].entry, Command::new(FERRO));
+    command.arg("packages").args(words).args(["--url", &relay.rpc, "--auth", &relay.auth]);
+    tools::output(command.arg(network.dir().join(file)));
 }
 
 fn restores_whole(release: &str) {
@@ -141,7 +140,7 @@ fn restores_whole(release: &str) {
     fs::remove_dir_all(dir.path().join("relay-1/data")).unwrap();
     let network = Network::continue_in(dir, FLAGS);
     check_chain(&network, &expected);
-    restore(&network);
+    packages(&network, &["restore"], "backup.jsonl");
     check_records(&network[1], &expected);
     check_that_the_open_records_confirm(&network, &expected);
 }

@@ -52,7 +52,8 @@ pub(super) const METHODS: &[Method] = &[
             Param::required(
                 "blocks",
                 Kind::Number,
-                "its deadline, counted from the block that has the missing parent",
+                "its deadline, counted from the block that has the missing parent, or else from \
+                 the end of its timelock",
             ),
             FUNDING,
             MAXBURNAMOUNT,

@@ -58,7 +58,8 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
                  total, unreadable?, store?: {id, position, complete, runs?}}`. `id` is the same on every \
-                 node. `kind` is `payment`, `package`, `ladder`, `abandonment` or `watches`. \
+                 node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `watches` or \
+                 `removals`. \
                  `state` is as in `getpackagestatus`, or `abandoned` or `superseded`. `feerate` is \
                  in sat/vB. `total` counts this page and those after it. `unreadable` has an error \
                  for each record of a snapshot that could not be read. Before you import a record, \
@@ -353,7 +354,7 @@ impl Page {
         let rows = Entry { id: format!("{place:016x}"), ..Entry::default() };
         let entry = match armed {
             Some((armed, stamp)) => Entry::armed(&armed, stamp),
-            None if outpoints == 0 => Entry { kind: "removals", state: "abandoned", ..rows },
+            None if outpoints == 0 => Entry { kind: "removals", state: "removed", ..rows },
             None => Entry { kind: "watches", state: "watched", outpoints: Some(outpoints), ..rows },
         };
         self.packages.push(Entry { record: (!is_brief).then_some(Hex(bytes)), ..entry });

@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use ferro_chain::GENESIS_TXID;
 use serde::Deserialize;
 
 use super::*;
-use crate::samples::{restore, state, unpack};
+use crate::samples::{packages, state, unpack};
 
 const SAMPLE: &str = "5c6418f6-armed";
 const FLAGS: &str = "--nodes 5 --builders 1 --group 3";
@@ -78,6 +79,24 @@ fn a_backup_of_5c6418f6_restores_them() {
     fs::remove_dir_all(dir.path().join("relay-1/data")).unwrap();
     let network = Network::continue_in(dir, FLAGS);
     network.until_all("the tip", |node| node.answers() && node.tip() == network[0].tip());
-    restore(&network);
+    packages(&network, &["restore"], "backup.jsonl");
     check(&network, &network[1..2], &lone);
+}
+
+#[test]
+fn what_was_removed_since_stays_so_when_a_new_backup_and_the_old_one_are_restored() {
+    let (dir, Expected { lone, .. }) = unpack(SAMPLE);
+    let network = Network::continue_in(dir, FLAGS);
+    let (relay, funding) = (&network[1], json!({"txid": GENESIS_TXID.to_string(), "vout": 0}));
+    until("the relay", || state(relay, &lone.armed[0]) == "armed");
+    relay.call("abandonarmed", json!([funding]));
+    packages(&network, &["backup"], "new.jsonl");
+    relay.kill();
+    relay.wipe();
+    relay.start();
+    until("the tip", || relay.answers() && relay.tip() == network[0].tip());
+    packages(&network, &["restore"], "new.jsonl");
+    packages(&network, &["restore", "--merge"], "backup.jsonl");
+    let states = Vec::from_iter(lone.armed.iter().map(|txid| state(relay, txid)));
+    assert_eq!(json!(states), json!([null, "armed", "armed"]));
 }
