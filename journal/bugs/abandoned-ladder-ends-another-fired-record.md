@@ -1,20 +1,24 @@
 # abandoned-ladder-ends-another-fired-record
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** lost data, wrong answer
 - **Found by:** the independent test of the interfaces
 - **Cases:** `abandoning_a_firing_ladder_ends_no_other_record`
-- **Tests:** none
+- **Tests:** `abandoning_a_ladder_ends_no_other_record_that_a_member_has_just_fired`, `abandoning_a_firing_ladder_ends_no_other_record`
 
-## Known issue
+## How it showed
 
-In a group, abandoning an armed ladder just as it fires can end a separately armed copy of its first rung, which then stays `armed` even after it confirms.
-
-## Conditions
-
-The promises are that an acknowledged record is offered until it confirms, and that statuses are true. Arm a justice with `armpackage`, and then a ladder that has it as its first rung. In one batch, submit their parent and abandon the ladder by its second rung. In about half of the tries the package is `ended` too, as `abandoned`, and all three members call it `armed`. It takes no fault. If the abandonment comes 0.6 s later, the package goes on.
+In a group, a justice was armed alone, and again as a ladder's first rung. The ladder was abandoned just as both fired. The package was ended too, and then showed as `armed` for good.
 
 ## Cause
 
-`apply` in `crates/saved/src/watch/entry.rs` names an abandoned row by its first rung. `end_late_firings` in `crates/saved/src/disarming.rs` then ends the first parked record that holds that txid, which may have come from another row. That row is marked as fired, so it does not fire again.
+An abandoned row was named by its first rung, and the first parked record with that txid was ended. The other row was marked as fired, and so did not fire again.
+
+## Fix
+
+Only the row's own record, or a remainder of that, is ended. And a fired row whose record has gone without a later call fires again.
+
+## Cost
+
+None.

@@ -1,22 +1,24 @@
 # arming-refuses-what-a-block-would-cure
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of validity and policy
 - **Cases:** `a_delayed_sweep_of_a_version_3_claim_can_be_armed`
-- **Tests:** none
-
-## Known issue
-
-A version 3 claim cannot be armed with its sweep.
+- **Tests:** `a_version_3_claim_can_be_armed_with_its_delayed_sweep`, `a_delayed_sweep_of_a_version_3_claim_can_be_armed`
 
 ## How it showed
 
-- **Steps:** Arm a version 3 HTLC claim together with its delayed sweep of version 2.
-- **Expected:** `success`, as when both have one version. The sweep is valid only after the claim has confirmed, and then versions do not matter.
-- **Got:** `TRUC-violation`. Armed in two calls, both confirm.
+A claim of version 3 and its delayed sweep of version 2 got `TRUC-violation` when armed together. Armed apart, both confirmed.
 
 ## Cause
 
-`crates/pool/src/admission/vetting.rs:25` takes mixed versions for a lasting fault. Lines are those of 5c6418f6.
+The vetting took mixed versions for a lasting fault. They matter only while the parent is unconfirmed.
+
+## Fix
+
+Of the rules for version 3, the vetting keeps only the limit on size. Records were already offered in pieces.
+
+## Cost
+
+None.

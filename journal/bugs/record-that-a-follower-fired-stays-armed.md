@@ -1,20 +1,24 @@
 # record-that-a-follower-fired-stays-armed
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of groups under faults
 - **Cases:** `record_that_a_follower_fired_is_no_longer_armed`
-- **Tests:** none
+- **Tests:** `what_another_node_has_fired_is_no_longer_armed_where_its_parent_is_missing`, `record_that_a_follower_fired_is_no_longer_armed`
 
-## Known issue
+## How it showed
 
-If a cheat is in a follower's pool but not in the leader's, its justice is listed as armed after it has fired, and `abandonarmed` announces its end while the group goes on offering it.
-
-## Conditions
-
-The members' pools differ, and the cheat and its justice pay too little for the leader's. The builder gets the justice, and the gateway's status is `waiting`. `listarmed` still lists it. `abandonarmed` succeeds, and `/events` tells `ended` with the reason `abandoned`, but the status stays `waiting`. A group should answer as one node would.
+A cheat was in a follower's pool, and not in the leader's. The group offered the justice, but `listarmed` still had it, and `abandonarmed` announced its end.
 
 ## Cause
 
-Each member marks only the rows that it has fired itself (`check` in `crates/saved/src/watch/waking.rs`). The leader adopts the follower's record, and leaves its own row asleep, since its pool lacks the parent. `listarmed`, the removal in `crates/saved/src/watch/draft.rs` and the event in `crates/saved/src/watch/entry.rs` all go by that mark.
+Each member marked only the rows that it had fired itself.
+
+## Fix
+
+Each new record wakes the rows that share a txid with it. A row whose successor is durable counts as fired, whoever fired it, and is removed. No listing shows a fired row.
+
+## Cost
+
+One lookup in the rows' index for each saved transaction, while any record is armed. It was not measured.

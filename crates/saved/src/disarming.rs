@@ -3,7 +3,7 @@
 //! One by txid is saved as a tombstone, which ends whatever such a member has fired. A channel may have a million
 //! rows, so those get their tombstones only if some member has not applied their end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::Txid;
 use ferro_pool::blockers::Subject;
@@ -86,15 +86,18 @@ impl Saved {
     /// Ends what this member alone has fired of the rows that an entry has just abandoned. Their tombstones may never
     /// come, if the leader has died.
     pub(super) fn end_late_firings(&mut self) {
-        for txid in self.watcher.just_abandoned() {
-            let found = self.reconciler.records.catalog.find(Subject::Tx(*txid));
+        for (txids, stamp) in self.watcher.just_abandoned() {
+            let catalog = &self.reconciler.records.catalog;
+            let found = txids.iter().flat_map(|txid| catalog.find(Subject::Tx(*txid)));
             let fired = found.filter(|(_, entry)| entry.was_armed && entry.is_parked());
-            for slot in Vec::from_iter(fired.map(|(slot, _)| slot)) {
+            for slot in BTreeSet::from_iter(fired.map(|(slot, _)| slot)) {
+                // Another row may have some of the same transactions.
                 if let Ok(record) = self.reconciler.records.get(slot)
-                    && record.names().any(|name| name == *txid)
+                    && record.names().all(|name| txids.contains(&name))
+                    && (record.names().count() == txids.len()
+                        || record.is_remainder && record.called_at() == *stamp)
                 {
                     self.reconciler.end(slot, Some(&record), Ending::Abandoned);
-                    break;
                 }
             }
         }

@@ -20,12 +20,9 @@ impl Pool {
         members.retain(|txid, _| !is_confirmed(*txid));
         for &tx in members.values() {
             policy::check_timeless(tx, &self.limits)?;
-            let is_truc = |tx: &Tx| tx.version() == truc::VERSION;
-            let mut parents = tx.outpoints().filter_map(|coin| members.get(&coin.txid));
-            if parents.any(|parent| is_truc(parent) != is_truc(tx))
-                || is_truc(tx) && tx.vsize() > self.limits.truc_vbytes
-            {
-                let detail = "version 3 must be small, and have relatives only of version 3";
+            // Its rules for relatives end once a block has the parent.
+            if tx.version() == truc::VERSION && tx.vsize() > self.limits.truc_vbytes {
+                let detail = "version 3 must be small";
                 return Err(Refusal::of(tx, Reason::TrucViolation, detail));
             }
             let is_gone = |coin: &OutPoint| match members.get(&coin.txid) {

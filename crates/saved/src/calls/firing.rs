@@ -46,7 +46,9 @@ pub(crate) struct Fired {
 pub(crate) enum Standing {
     /// Some of it is in none.
     Needed,
-    /// Its successor has yet to be written or committed.
+    /// Its successor is not in the log, and may never be.
+    Parked,
+    /// Its successor has yet to be written.
     Saving,
     /// Its successor is durable, or would have been buried.
     Settled,
@@ -95,15 +97,18 @@ impl Fired {
     ) -> Result<Standing, StorageError> {
         let (ending, parts) = self.what_is_left(self.bare_body(), reconciler, cx)?;
         let (records, mut standing) = (&reconciler.records, Standing::Settled);
+        let is_committed = |entry: &Entry| records.catalog.is_committed(entry);
         let is_durable = |entry: &Entry| {
-            records.catalog.is_committed(entry)
-                && records.store.unwritten(entry.serial.body_key()).is_none()
+            is_committed(entry) && records.store.unwritten(entry.serial.body_key()).is_none()
         };
         for Body { record, .. } in &parts {
             match successors(record, records)? {
                 found if found.iter().any(is_durable) || is_buried(record, reconciler, cx) => {}
                 found if found.is_empty() => return Ok(Standing::Needed),
-                _ => standing = Standing::Saving,
+                found if found.iter().any(is_committed) && standing != Standing::Parked => {
+                    standing = Standing::Saving
+                }
+                _ => standing = Standing::Parked,
             }
         }
         Ok(ending.filter(|_| parts.is_empty()).map_or(standing, Standing::Ended))

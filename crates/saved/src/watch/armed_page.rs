@@ -63,7 +63,7 @@ impl ArmedPage {
         };
         let (mut page, mut bytes) = (Self { total: count, ..Self::default() }, 0);
         for slot in slots.by_ref().take(limit.min(MAX_RECORDS)) {
-            let row = read::<Row>(Key::Row(slot), store)?;
+            let row = read::<Row>(Key::Row(slot), store)?.filter(|_| !table.fired.contains(slot));
             let Some((row, armed)) =
                 row.as_ref().and_then(|row| Some((row, row.item.armed().filter(is_wanted)?)))
             else {

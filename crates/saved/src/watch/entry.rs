@@ -14,7 +14,7 @@ use super::scan::Scan;
 use super::slots::Slot;
 use super::table::{Table, missing, read};
 use crate::disk::Store;
-use crate::{Ending, Event, EventKind, StorageError};
+use crate::{Ending, Event, EventKind, StorageError, Timestamp};
 
 const PIECE_BYTES: usize = 128 << 10;
 /// A few seconds of removals at any rate. A call that is older than those is sent again by its router.
@@ -50,8 +50,8 @@ pub(super) struct Removals {
     judged_at: BTreeMap<RowId, u64>,
     /// It knows nothing of the entries up to this index.
     pub horizon: u64,
-    /// The last transaction of each armed row that the latest entry has abandoned.
-    pub abandoned: Vec<Txid>,
+    /// The txids and the stamp of each armed row that the latest entry has abandoned.
+    pub abandoned: Vec<(Vec<Txid>, Timestamp)>,
     /// The index of the last entry that had any.
     pub abandoned_at: u64,
 }
@@ -160,7 +160,7 @@ impl Entry {
             }
             let abandoned =
                 row.item.armed().filter(|_| endings.get(&row.serial) == Some(&Ending::Abandoned));
-            removals.abandoned.extend(abandoned.and_then(|armed| armed.shown_txids().last()));
+            removals.abandoned.extend(abandoned.map(|armed| (armed.txids.clone(), row.stamp)));
             table.remove(slot, &row, store);
             scan.forget(row.serial);
             removals.insert(row.item.id(), self.judged_at);

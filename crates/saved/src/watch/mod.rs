@@ -187,7 +187,7 @@ impl Watcher {
     }
 
     /// The same for the rows that the last entry or write has abandoned, whoever proposed it.
-    pub fn just_abandoned(&self) -> &[Txid] {
+    pub fn just_abandoned(&self) -> &[(Vec<Txid>, Timestamp)] {
         &self.removals.abandoned
     }
 
@@ -319,14 +319,14 @@ impl Watcher {
         }
     }
 
-    /// Has the armed rows checked that a new record may end.
+    /// Has the armed rows checked that a new record may end, or take the place of.
     pub fn handle_saved(&mut self, record: &Record) {
         let table = &mut self.table;
-        if table.armed.is_empty() || record.submitter != Submitter::Wallet || !record.is_of_a_call()
-        {
+        if table.armed.is_empty() || record.submitter != Submitter::Wallet {
             return;
         }
-        let coins = record.submitted_txs().flat_map(Tx::outpoints);
+        let coins =
+            record.submitted_txs().filter(|_| record.is_of_a_call()).flat_map(Tx::outpoints);
         let rivals = coins.flat_map(|coin| table.listeners_of(Subject::Coin(coin)));
         let named = record.names().flat_map(|txid| table.index.find(Subject::Tx(txid))).map(Slot);
         Vec::from_iter(rivals.chain(named)).into_iter().for_each(|slot| table.doubt(slot));

@@ -153,7 +153,7 @@ impl Waking {
                 table.doubt(slot);
                 return None;
             }
-            Standing::Needed | Standing::Saving => return None,
+            Standing::Needed | Standing::Parked | Standing::Saving => return None,
         };
         Some(Step::End { slot, serial: row.serial, ending })
     }
@@ -204,10 +204,14 @@ impl Waking {
         }
         let parents = missing.into_iter().map(Subject::Tx);
         parts.table.listen(slot, parents.chain(arming.coins().map(Subject::Coin)));
-        if let Standing::Ended(_) = fired.standing(parts.reconciler, cx)? {
-            parts.table.ending.insert(slot);
-            self.round.1 = cx.clock.now;
+        match fired.standing(parts.reconciler, cx)? {
+            Standing::Needed | Standing::Parked => return Ok(()),
+            // Another member has fired it, or its wallet has submitted it.
+            Standing::Saving | Standing::Settled => parts.table.fired.insert(slot),
+            Standing::Ended(_) => {}
         }
+        parts.table.ending.insert(slot);
+        self.round.1 = cx.clock.now;
         Ok(())
     }
 

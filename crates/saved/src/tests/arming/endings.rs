@@ -113,3 +113,52 @@ fn it_ends_with_its_channel_although_its_parent_was_pooled_at_its_arming() {
     (0..rig.settings.keep_blocks + 2).for_each(|_| rig.mine(&[]));
     assert_eq!((rig.rows(), rig.story()), ((0, 0), vec!["ended"]));
 }
+
+#[test]
+fn abandoning_a_ladder_ends_no_other_record_that_a_member_has_just_fired() {
+    let (mut rig, first) = (Rig::leader(), justice(1_000).build());
+    rig.arm(package(&first));
+    rig.arm(ladder(justice, 50));
+    let call = rig.call(Request::Abandon(justice(2_000).build().txid()));
+    assert!(rig.relay(&[&cheat()]));
+    rig.run_for(Duration::ZERO);
+    rig.reply(call);
+    rig.finish();
+    assert_eq!((rig.state(&first), rig.rows()), (Some(Pooled), (0, 0)));
+    let is_ending = |event: &&Event| event.kind.as_str() == "ended";
+    assert!(rig.events.iter().filter(is_ending).all(|event| event.children.is_some()));
+}
+
+#[test]
+fn what_another_node_has_fired_is_no_longer_armed_where_its_parent_is_missing() {
+    for mut home in lone_and_leader() {
+        let mut other = rig();
+        home.arm(package(&justice(2_000).build()));
+        other.restore(&home.backup());
+        assert!(other.relay(&[&cheat()]));
+        other.finish();
+        assert!(home.relay(&[&spend(&[coin(0)], 90_000).build()]));
+        home.restore(&other.backup());
+        assert_eq!(home.rows(), (0, 0));
+        home.change(disarm());
+        assert!(!home.story().contains(&"ended"));
+    }
+}
+
+#[test]
+fn a_version_3_claim_can_be_armed_with_its_delayed_sweep() {
+    let claim = justice(1_000).version(3).build();
+    let sweep = |fee_sat| spend(&[Utxo::of(&claim, 0)], fee_sat).sequence(2);
+    let first = sweep(1_000).build();
+    for mut arming in [package(&first), ladder(sweep, 50)] {
+        let mut rig = rig();
+        arming.txs.insert(0, claim.clone());
+        rig.arm(arming);
+        assert!(rig.relay(&[&cheat()]));
+        rig.mine(&[&cheat()]);
+        assert!(rig.pool.contains(&claim.txid()));
+        rig.mine(&[&claim]);
+        rig.mine(&[]);
+        assert_eq!(rig.state(&first), Some(Pooled));
+    }
+}
