@@ -26,6 +26,8 @@ impl Reconciler {
                     self.end(part, self.records.get(part).ok().as_deref(), ending);
                 }
                 self.wake_holders(&record, Entry::is_conflicted);
+            } else {
+                self.wake_holders(&record, |entry| entry.is_open() && entry.is_under_floor);
             }
         }
         self.records.catalog.update(slot, |entry| {
@@ -75,7 +77,7 @@ impl Reconciler {
     }
 
     /// Makes some of the records due that have a member of one which is ending. A conflicted one may have left
-    /// that member to it.
+    /// that member to it, and one that is kept out hears nothing from the pool if the member is beaten.
     fn wake_holders(&mut self, ending: &Record, picks: impl Fn(&Entry) -> bool) {
         let catalog = &self.records.catalog;
         let holders = ending.names().flat_map(|txid| catalog.find(Subject::Tx(txid)));

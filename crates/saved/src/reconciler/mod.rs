@@ -4,6 +4,7 @@
 //! conflicted, picks the rung if it is a ladder, and offers it to the pool. So it comes out right
 //! whatever has happened since the last reconciliation. The other modules only decide when a record is reconciled.
 
+mod beaten;
 mod events;
 
 use std::collections::BTreeSet;
@@ -169,6 +170,7 @@ impl Reconciler {
         cx: &Context<'_>,
     ) -> Result<Option<Judged>, StorageError> {
         let judged = self.with_ancestors(slot, record, cx)?;
+        let judged = self.with_beaten(judged, cx)?;
         self.note_outside(slot, &judged.record);
         match judged.outlook.chain_status() {
             ChainStatus::Open => self.revive(&judged),

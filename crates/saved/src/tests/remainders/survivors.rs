@@ -143,3 +143,15 @@ fn a_group_logs_the_remainder_before_it_buries_the_record() {
     let stats = rig.saved.stats();
     assert_eq!((stats.pooled, stats.conflicted, stats.parked), (1, 0, 0));
 }
+
+#[test]
+fn a_child_that_was_saved_apart_offers_no_beaten_parent() {
+    let (mut rig, [parent, child, _]) = (Rig::new(Limits::default()), family());
+    let bump = spend(&[coin(0)], 9_000).build();
+    [&parent, &child, &bump].into_iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+    rig.abandon_now(&bump);
+    assert!(!rig.offers_after_a_restart(&parent));
+    assert_eq!(rig.state(&child), Some(PackageState::Waiting));
+    rig.mine(&[&parent]);
+    assert!(rig.pool.contains(&child.txid()));
+}
