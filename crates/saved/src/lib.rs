@@ -279,9 +279,9 @@ impl Saved {
         wakeups::builders_answered(&mut self.reconciler, news, receipts, builder_count, cx);
     }
 
-    /// Treats `parent` as if it had just been refused for its fee.
-    pub fn remember_parent(&mut self, parent: Tx, submitter: Submitter, now: Moment) {
-        self.calls.pairing(submitter).remember(parent, now);
+    /// Treats `parent` as if it had just been refused for its fee, unless it is invalid.
+    pub fn remember_parent(&mut self, parent: Tx, submitter: Submitter, cx: &Context<'_>) {
+        self.calls.handle_parent(parent, submitter, &self.reconciler, cx);
     }
 
     /// Hands the courier one slice of the records, at their saved rungs. It judges, climbs and ends nothing.

@@ -324,7 +324,7 @@ impl Node {
                 self.reply(id, Reply::Done);
             }
             Call::RememberParent(tx) => {
-                self.saved.remember_parent(tx, sequence.submitter, self.clock.now);
+                self.drive_saved(|saved, cx| saved.remember_parent(tx, sequence.submitter, cx));
                 self.reply(id, Reply::Done);
             }
             Call::MarkComplete => {

@@ -3,8 +3,8 @@
 //! | Step | Where |
 //! |---|---|
 //! | Wait for related calls | [`mod@line`] |
-//! | Add remembered parents, and verify signatures | [`pairing`], and here |
-//! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`quota`] |
+//! | Add remembered parents, and verify signatures | [`pairing`], [`refused`], and here |
+//! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`witnesses`], [`strangers`], [`quota`] |
 //! | Find what it repeats and ends | [`horizon`], [`survey`], [`relations`] |
 //! | Make the [`effects`] durable | [`direct`] on a lone node, and [`member`] in a group |
 //! | Let them change the records | [`mod@apply`] |
@@ -54,6 +54,9 @@ use quota::{Quota, Writing};
 use request::{AbandonError, LadderVerdict, Request, Sequence, Test};
 use stop::Stop;
 
+/// Nobody waits for a parent to be verified, so the RPC server does not bound those.
+const MAX_CHECKS_FOR_A_PARENT: usize = 256;
+
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
     line: CallQueue<Step>,
@@ -92,6 +95,7 @@ enum Step {
 enum Checking {
     Call(Ticket, Step),
     Test(CallId, Test),
+    Parent(Tx, Submitter),
 }
 
 impl Calls {
@@ -114,7 +118,7 @@ impl Calls {
         self.quota.is_full(&reconciler.records)
     }
 
-    pub(super) fn pairing(&mut self, submitter: Submitter) -> &mut Pairing {
+    fn pairing(&mut self, submitter: Submitter) -> &mut Pairing {
         &mut self.pairings[submitter as usize]
     }
 
@@ -177,6 +181,33 @@ impl Calls {
         self.reply(id, Reply::Judged(verdict.map(|passed| passed.verdict.accepted)), cx);
     }
 
+    /// Remembers a parent that another member is said to have refused for its fee, unless it is invalid.
+    pub(super) fn handle_parent(
+        &mut self,
+        parent: Tx,
+        submitter: Submitter,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) {
+        let mut family = vec![parent.clone()];
+        family.extend(self.pairing(submitter).ancestors_of(&family, cx.chain));
+        family.extend(ancestors_kept_out(&family, reconciler, cx).unwrap_or_default());
+        let is_proven = match cx.pool.prove(&family, cx.chain).map_err(|refusal| refusal.reason) {
+            // That says nothing of the witness of what is pooled or confirmed.
+            Ok(()) => cx.pool.sendable(&family, false, cx.chain).contains(&parent),
+            Err(Reason::Unverified)
+                if self.checks.len() < MAX_CHECKS_FOR_A_PARENT
+                    && let Some(check) = cx.pool.signature_check(&family, cx.chain) =>
+            {
+                return self.checks.push(check, Checking::Parent(parent, submitter));
+            }
+            // This member may be behind the one that judged it.
+            Err(Reason::Unverified | Reason::MissingInputs) => false,
+            Err(_) => return,
+        };
+        self.pairing(submitter).refused.remember(parent, is_proven, cx.clock.now);
+    }
+
     pub(super) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
         self.checks.poll()
     }
@@ -190,6 +221,9 @@ impl Calls {
         match self.checks.finish(token) {
             Some(Checking::Call(ticket, step)) => self.advance([(ticket, step)], reconciler, cx),
             Some(Checking::Test(id, test)) => self.handle_test(id, test, reconciler, cx),
+            Some(Checking::Parent(tx, submitter)) => {
+                self.handle_parent(tx, submitter, reconciler, cx)
+            }
             None => {}
         }
     }

@@ -118,11 +118,6 @@ impl Pairing {
         }
     }
 
-    /// Remembers a transaction that this node has not judged.
-    pub fn remember(&mut self, tx: Tx, now: Moment) {
-        self.refused.remember(tx, false, now);
-    }
-
     /// The remembered, unconfirmed ancestors of `txs`, furthest first. It stops once the package is
     /// too large to be accepted.
     pub fn ancestors_of(&self, txs: &[Tx], chain: &dyn ChainView) -> Vec<Tx> {

@@ -84,6 +84,19 @@ fn the_lighter_of_two_refused_twins_is_remembered() {
 }
 
 #[test]
+fn a_forged_parent_takes_the_place_of_no_valid_one() {
+    let valid = spend(&[coin(0)], 0).witness_pad(100).build();
+    let forged = spend(&[coin(0)], 0).bad_signature().build();
+    for order in [[&valid, &forged], [&forged, &valid]] {
+        let mut rig = Rig::new(Limits::default());
+        for tx in order {
+            rig.with(|saved, cx| saved.remember_parent(tx.clone(), Submitter::Stranger, cx));
+        }
+        rig.submit_as_stranger(&[&spend(&[Utxo::of(&valid, 0)], 1_000).build()]).unwrap();
+    }
+}
+
+#[test]
 fn a_flood_of_free_parents_parts_no_parent_from_its_child() {
     let large = |nth: u32| spend(&[coin(10 + nth)], 0).witness_pad(390_000).build();
     let alike = |nth| spend(&[coin(10)], 0).sequence(u32::MAX - nth).witness_pad(30_000).build();
