@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-331 of 459 are fixed, and 8 are physical limits.
+347 of 490 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -18,16 +18,18 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | fixed |
 | [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | fixed |
 | [backup-omits-large-records](backup-omits-large-records.md) | 1 | lost data | fixed |
-| [backup-without-an-id-passes-for-the-nodes-own](backup-without-an-id-passes-for-the-nodes-own.md) | 1 | lost data | **open** |
+| [backup-without-an-id-passes-for-the-nodes-own](backup-without-an-id-passes-for-the-nodes-own.md) | 1 | lost data | fixed |
 | [bump-ends-more-than-it-replaces](bump-ends-more-than-it-replaces.md) | 1 | lost data | fixed |
 | [catching-up-leaves-no-remainder](catching-up-leaves-no-remainder.md) | 1 | lost data | **open** |
 | [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | fixed |
+| [cut-off-builder-outruns-the-others](cut-off-builder-outruns-the-others.md) | 1 | lost data | **open** |
 | [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
 | [electrum-hides-a-waiting-broadcast](electrum-hides-a-waiting-broadcast.md) | 1 | lost data, wrong answer | **open** |
 | [emptied-saved-goes-on-acknowledging](emptied-saved-goes-on-acknowledging.md) | 1 | lost data | fixed |
 | [failed-read-leaves-a-member-a-second-copy](failed-read-leaves-a-member-a-second-copy.md) | 1 | lost data, wrong answer | **open** |
-| [first-restore-shuts-out-the-rest](first-restore-shuts-out-the-rest.md) | 1 | lost data | **open** |
+| [first-restore-shuts-out-the-rest](first-restore-shuts-out-the-rest.md) | 1 | lost data | fixed |
+| [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | **open** |
 | [ladder-armed-for-a-timelock-is-already-late](ladder-armed-for-a-timelock-is-already-late.md) | 1 | lost data | **open** |
 | [ladder-in-doubt-ends-its-acknowledged-bump](ladder-in-doubt-ends-its-acknowledged-bump.md) | 1 | lost data | **open** |
 | [late-call-undoes-a-new-deadline](late-call-undoes-a-new-deadline.md) | 1 | lost data, crash or hang | **open** |
@@ -35,7 +37,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | **open** |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
-| [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | **open** |
+| [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
 | [one-disk-counts-as-two](one-disk-counts-as-two.md) | 1 | lost data, wrong answer | fixed |
 | [one-failed-read-stops-a-member-in-silence](one-failed-read-stops-a-member-in-silence.md) | 1 | lost data, wrong answer, crash or hang | **open** |
@@ -43,6 +45,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [overlapping-backups-destroy-the-backup](overlapping-backups-destroy-the-backup.md) | 1 | lost data | fixed |
 | [parked-remainder-outlives-its-abandonment](parked-remainder-outlives-its-abandonment.md) | 1 | lost data | **open** |
 | [payment-to-taproot-is-burnt](payment-to-taproot-is-burnt.md) | 1 | lost data | fixed |
+| [recalled-file-revives-a-disarmed-record](recalled-file-revives-a-disarmed-record.md) | 1 | lost data | **open** |
 | [records-grow-in-a-reorganization](records-grow-in-a-reorganization.md) | 1 | lost data, crash or hang, security | fixed |
 | [refill-never-finishes](refill-never-finishes.md) | 1 | lost data, broken promise | fixed |
 | [repeat-drops-saved-ancestors](repeat-drops-saved-ancestors.md) | 1 | lost data | fixed |
@@ -51,8 +54,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) | 1 | lost data | **open** |
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | **open** |
-| [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | **open** |
-| [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | **open** |
+| [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | fixed |
+| [runs-vouch-for-an-older-store](runs-vouch-for-an-older-store.md) | 1 | lost data | **open** |
+| [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
 | [sole-survivor-never-fires-its-last-arming](sole-survivor-never-fires-its-last-arming.md) | 1 | lost data | **open** |
 | [stranger-ends-anothers-claim](stranger-ends-anothers-claim.md) | 1 | lost data, security | **open** |
@@ -60,14 +64,17 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | **open** |
 | [unrelated-damage-revives-a-disarmed-record](unrelated-damage-revives-a-disarmed-record.md) | 1 | lost data | **open** |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
-| [batches-of-reads-hold-up-a-rescue](batches-of-reads-hold-up-a-rescue.md) | 1 | security, broken promise | **open** |
+| [batches-of-help-hold-up-a-rescue](batches-of-help-hold-up-a-rescue.md) | 1 | security, broken promise | **open** |
+| [batches-of-middling-answers-exhaust-memory](batches-of-middling-answers-exhaust-memory.md) | 1 | security, crash or hang | **open** |
+| [batches-of-reads-hold-up-a-rescue](batches-of-reads-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
 | [builder-names-a-rung](builder-names-a-rung.md) | 1 | security | fixed |
 | [displaced-payment-is-not-offered-again](displaced-payment-is-not-offered-again.md) | 1 | broken promise, security | fixed |
 | [empty-batch-stops-a-builder](empty-batch-stops-a-builder.md) | 1 | crash or hang, security | fixed |
 | [events-take-gigabytes](events-take-gigabytes.md) | 1 | crash or hang, security | fixed |
 | [forged-witness-enters-after-a-drain](forged-witness-enters-after-a-drain.md) | 1 | security, broken promise | fixed |
 | [heavy-twin-replaces-a-remembered-parent](heavy-twin-replaces-a-remembered-parent.md) | 1 | security | **open** |
-| [many-listings-exhaust-memory](many-listings-exhaust-memory.md) | 1 | security, crash or hang | **open** |
+| [long-argument-stalls-a-gateway](long-argument-stalls-a-gateway.md) | 1 | security, crash or hang | **open** |
+| [many-listings-exhaust-memory](many-listings-exhaust-memory.md) | 1 | security, crash or hang | fixed |
 | [old-transactions-fill-the-strangers-quota](old-transactions-fill-the-strangers-quota.md) | 1 | security | **open** |
 | [one-free-call-reads-every-strangers-record](one-free-call-reads-every-strangers-record.md) | 1 | security, crash or hang | **open** |
 | [one-host-takes-every-outbound-slot](one-host-takes-every-outbound-slot.md) | 1 | security | fixed |
@@ -76,10 +83,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeat-resets-a-lone-builders-limit](repeat-resets-a-lone-builders-limit.md) | 1 | security | fixed |
 | [rungs-readable-by-all](rungs-readable-by-all.md) | 1 | security | fixed |
 | [second-rival-is-never-told](second-rival-is-never-told.md) | 1 | security, broken promise | **open** |
-| [short-batches-swell-a-hundredfold](short-batches-swell-a-hundredfold.md) | 1 | security, crash or hang | **open** |
+| [short-batches-swell-a-hundredfold](short-batches-swell-a-hundredfold.md) | 1 | security, crash or hang | fixed |
 | [stranger-holds-a-node-back](stranger-holds-a-node-back.md) | 1 | crash or hang, security | fixed |
 | [strangers-shut-out-an-electrum-broadcast](strangers-shut-out-an-electrum-broadcast.md) | 1 | security | **open** |
-| [swapped-witness-gets-honest-nodes-banned](swapped-witness-gets-honest-nodes-banned.md) | 1 | security | **open** |
+| [swapped-witness-gets-honest-nodes-banned](swapped-witness-gets-honest-nodes-banned.md) | 1 | security | fixed |
 | [undone-family-stalls-the-node](undone-family-stalls-the-node.md) | 1 | crash or hang, security | fixed |
 | [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | fixed |
 | [waiting-record-is-replaced-for-nothing](waiting-record-is-replaced-for-nothing.md) | 1 | security, broken promise | **open** |
@@ -115,13 +122,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [salvage-revives-a-ladder-for-good](salvage-revives-a-ladder-for-good.md) | 1 | wrong answer | fixed |
 | [second-gateway-releases-a-cut-off-node](second-gateway-releases-a-cut-off-node.md) | 1 | wrong answer | fixed |
 | [tip-dips-in-a-large-reorganization](tip-dips-in-a-large-reorganization.md) | 1 | wrong answer | fixed |
-| [unheard-builders-set-the-going-price](unheard-builders-set-the-going-price.md) | 1 | wrong answer | **open** |
+| [unheard-builders-set-the-going-price](unheard-builders-set-the-going-price.md) | 1 | wrong answer | fixed |
 | [unproven-price-raises-a-submitted-ladder](unproven-price-raises-a-submitted-ladder.md) | 1 | wrong answer | fixed |
 | [waiting-quote-follows-junk](waiting-quote-follows-junk.md) | 1 | wrong answer | fixed |
 | [woken-node-answers-from-its-old-tip](woken-node-answers-from-its-old-tip.md) | 1 | wrong answer | fixed |
 | [word-of-an-ending-goes-astray](word-of-an-ending-goes-astray.md) | 1 | wrong answer | fixed |
 | [wrong-status-says-it-is-sure](wrong-status-says-it-is-sure.md) | 1 | wrong answer | fixed |
-| [fresh-snapshots-hold-each-other-back](fresh-snapshots-hold-each-other-back.md) | 1 | crash or hang | **open** |
+| [zeroed-salt-empties-every-history](zeroed-salt-empties-every-history.md) | 1 | wrong answer | **open** |
+| [fresh-snapshots-hold-each-other-back](fresh-snapshots-hold-each-other-back.md) | 1 | crash or hang | fixed |
 | [long-polls-stop-rescues](long-polls-stop-rescues.md) | 1 | crash or hang, broken promise | fixed |
 | [many-firings-stop-all-commits](many-firings-stop-all-commits.md) | 1 | crash or hang | **open** |
 | [one-call-hangs-the-node](one-call-hangs-the-node.md) | 1 | crash or hang | fixed |
@@ -133,16 +141,18 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | **open** |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | **open** |
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | **open** |
-| [electrum-keeps-the-fee-cap](electrum-keeps-the-fee-cap.md) | 1 | broken promise | **open** |
+| [electrum-keeps-the-fee-cap](electrum-keeps-the-fee-cap.md) | 1 | broken promise | fixed |
 | [freed-package-waits-behind-refused-ones](freed-package-waits-behind-refused-ones.md) | 1 | broken promise | **open** |
 | [full-disk-keeps-an-armed-ladder-from-firing](full-disk-keeps-an-armed-ladder-from-firing.md) | 1 | broken promise | **open** |
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
 | [justices-bid-against-each-other](justices-bid-against-each-other.md) | 1 | broken promise | **open** |
 | [ladder-with-an-added-coin-is-not-superseded](ladder-with-an-added-coin-is-not-superseded.md) | 1 | broken promise | **open** |
+| [late-follower-raises-a-ladder](late-follower-raises-a-ladder.md) | 1 | broken promise | **open** |
 | [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | **open** |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
+| [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | **open** |
 | [example-drops-a-refused-close](example-drops-a-refused-close.md) | 2 | lost data | **open** |
 | [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
 | [one-fellow-wipes-the-only-chain](one-fellow-wipes-the-only-chain.md) | 2 | lost data | fixed |
@@ -156,13 +166,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [empty-requests-slow-a-snapshot](empty-requests-slow-a-snapshot.md) | 2 | security | **open** |
 | [gateway-health-shows-a-password](gateway-health-shows-a-password.md) | 2 | security | fixed |
 | [genesis-coin-stops-ldk](genesis-coin-stops-ldk.md) | 2 | security | **open** |
-| [old-offer-keeps-a-relay-on-an-undone-branch](old-offer-keeps-a-relay-on-an-undone-branch.md) | 2 | security, crash or hang | **open** |
+| [old-offer-keeps-a-relay-on-an-undone-branch](old-offer-keeps-a-relay-on-an-undone-branch.md) | 2 | security, crash or hang | fixed |
 | [one-pin-starves-all-repeats](one-pin-starves-all-repeats.md) | 2 | broken promise, security | fixed |
 | [pleas-have-the-chain-fetched-for-nothing](pleas-have-the-chain-fetched-for-nothing.md) | 2 | security | fixed |
 | [pruned-relay-is-made-to-start-over](pruned-relay-is-made-to-start-over.md) | 2 | crash or hang, security | fixed |
 | [resending-shows-a-payments-source](resending-shows-a-payments-source.md) | 2 | security | **open** |
 | [silent-sockets-freeze-the-tip](silent-sockets-freeze-the-tip.md) | 2 | security, wrong answer | fixed |
 | [stranger-rewrites-a-blocks-signer](stranger-rewrites-a-blocks-signer.md) | 2 | security | fixed |
+| [strangers-fill-a-gateways-lane-for-reads](strangers-fill-a-gateways-lane-for-reads.md) | 2 | security, broken promise | **open** |
 | [wallet-password-reads-unshown-rungs](wallet-password-reads-unshown-rungs.md) | 2 | security | fixed |
 | [abandonment-at-one-node-is-undone](abandonment-at-one-node-is-undone.md) | 2 | wrong answer, broken promise | fixed |
 | [arming-refuses-what-a-block-would-cure](arming-refuses-what-a-block-would-cure.md) | 2 | wrong answer | **open** |
@@ -175,6 +186,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [child-is-judged-without-its-uncles](child-is-judged-without-its-uncles.md) | 2 | wrong answer | fixed |
 | [child-of-a-just-evicted-parent-is-refused](child-of-a-just-evicted-parent-is-refused.md) | 2 | wrong answer | fixed |
 | [child-overtakes-its-parent-in-a-batch](child-overtakes-its-parent-in-a-batch.md) | 2 | wrong answer | **open** |
+| [child-saved-again-keeps-its-parent-beaten](child-saved-again-keeps-its-parent-beaten.md) | 2 | wrong answer, broken promise | **open** |
 | [confirmed-event-names-the-wrong-rung](confirmed-event-names-the-wrong-rung.md) | 2 | wrong answer | **open** |
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
 | [confirmed-member-makes-a-package-too-large](confirmed-member-makes-a-package-too-large.md) | 2 | wrong answer, broken promise | **open** |
@@ -187,12 +199,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
 | [estimate-paid-by-weight-is-refused](estimate-paid-by-weight-is-refused.md) | 2 | wrong answer | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
+| [forgotten-output-is-shown-without-a-spender](forgotten-output-is-shown-without-a-spender.md) | 2 | wrong answer | **open** |
 | [full-armed-quota-raises-no-alarm](full-armed-quota-raises-no-alarm.md) | 2 | wrong answer | **open** |
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
 | [gateway-batch-runs-out-of-order](gateway-batch-runs-out-of-order.md) | 2 | wrong answer | fixed |
 | [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
 | [gateway-denies-a-block-that-one-node-has](gateway-denies-a-block-that-one-node-has.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
+| [gateway-ends-on-a-late-members-event](gateway-ends-on-a-late-members-event.md) | 2 | wrong answer | **open** |
 | [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | **open** |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [group-refuses-what-its-test-allows](group-refuses-what-its-test-allows.md) | 2 | wrong answer | **open** |
@@ -219,16 +233,20 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md) | 2 | wrong answer | fixed |
 | [pool-that-refused-a-payment-is-read](pool-that-refused-a-payment-is-read.md) | 2 | wrong answer | fixed |
 | [quote-counts-a-sibling-that-the-bump-loses](quote-counts-a-sibling-that-the-bump-loses.md) | 2 | wrong answer | **open** |
+| [record-that-a-follower-fired-stays-armed](record-that-a-follower-fired-stays-armed.md) | 2 | wrong answer | **open** |
 | [refused-payment-is-denied](refused-payment-is-denied.md) | 2 | wrong answer | fixed |
 | [relay-ignores-how-far-ahead-the-builders-are](relay-ignores-how-far-ahead-the-builders-are.md) | 2 | wrong answer | **open** |
 | [remainder-takes-its-ancestor-s-receipt](remainder-takes-its-ancestor-s-receipt.md) | 2 | wrong answer | fixed |
+| [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | **open** |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
 | [resumegroup-denies-commits](resumegroup-denies-commits.md) | 2 | wrong answer | **open** |
 | [salvage-revives-a-refused-payment](salvage-revives-a-refused-payment.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
 | [snapshot-forgets-what-blocks-cost](snapshot-forgets-what-blocks-cost.md) | 2 | wrong answer | **open** |
+| [snapshot-hides-an-outputs-spender](snapshot-hides-an-outputs-spender.md) | 2 | wrong answer | **open** |
 | [spend-confirms-between-two-pages](spend-confirms-between-two-pages.md) | 2 | wrong answer | fixed |
+| [stale-relay-refuses-for-confirmed-dust](stale-relay-refuses-for-confirmed-dust.md) | 2 | wrong answer | **open** |
 | [status-is-ok-with-an-expired-certificate](status-is-ok-with-an-expired-certificate.md) | 2 | wrong answer | **open** |
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | **open** |
 | [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | **open** |
@@ -241,6 +259,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | fixed |
 | [damaged-pieces-are-found-one-at-a-time](damaged-pieces-are-found-one-at-a-time.md) | 2 | crash or hang | **open** |
 | [deleted-ledger-needs-a-restart](deleted-ledger-needs-a-restart.md) | 2 | crash or hang | **open** |
+| [emptied-index-file-stops-the-server](emptied-index-file-stops-the-server.md) | 2 | crash or hang | **open** |
 | [first-dials-jam-a-builder](first-dials-jam-a-builder.md) | 2 | crash or hang, broken promise | fixed |
 | [gateway-that-loses-only-the-leader-stops](gateway-that-loses-only-the-leader-stops.md) | 2 | crash or hang | **open** |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
@@ -255,7 +274,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | fixed |
 | [spends-wait-for-blocks-that-nobody-has](spends-wait-for-blocks-that-nobody-has.md) | 2 | crash or hang, broken promise | fixed |
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
-| [unread-templates-are-not-counted](unread-templates-are-not-counted.md) | 2 | crash or hang | **open** |
+| [unread-templates-are-not-counted](unread-templates-are-not-counted.md) | 2 | crash or hang | fixed |
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | **open** |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
@@ -273,6 +292,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
 | [full-disk-of-the-first-judge-stops-acknowledgements](full-disk-of-the-first-judge-stops-acknowledgements.md) | 2 | broken promise | fixed |
+| [gateway-drops-the-events-of-an-election](gateway-drops-the-events-of-an-election.md) | 2 | broken promise | **open** |
+| [gateway-without-a-stream-is-silent](gateway-without-a-stream-is-silent.md) | 2 | broken promise | **open** |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
 | [idle-connections-keep-a-rescue-out](idle-connections-keep-a-rescue-out.md) | 2 | broken promise | fixed |
 | [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
@@ -286,7 +307,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | fixed |
 | [locked-package-misses-a-ruled-out-branch](locked-package-misses-a-ruled-out-branch.md) | 2 | broken promise | **open** |
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
-| [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | **open** |
+| [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
+| [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | **open** |
+| [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | **open** |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | fixed |
 | [payment-misses-an-unheard-builder](payment-misses-an-unheard-builder.md) | 2 | broken promise | fixed |
@@ -303,6 +326,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | **open** |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
+| [undone-conflict-leaves-a-beaten-remainder](undone-conflict-leaves-a-beaten-remainder.md) | 2 | broken promise | **open** |
+| [unread-runs-make-a-restore-revive](unread-runs-make-a-restore-revive.md) | 2 | broken promise | **open** |
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
 | [wide-pin-takes-a-ladder-to-the-top](wide-pin-takes-a-ladder-to-the-top.md) | 2 | broken promise | **open** |
 | [young-undone-chain-waits](young-undone-chain-waits.md) | 2 | broken promise | fixed |
@@ -336,6 +361,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | fixed |
 | [emptied-source-counts-as-a-refill](emptied-source-counts-as-a-refill.md) | 3 | wrong answer | fixed |
 | [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | limit |
+| [gateway-denies-its-builder-while-that-is-down](gateway-denies-its-builder-while-that-is-down.md) | 3 | wrong answer | **open** |
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
 | [health-is-ok-on-a-read-only-disk](health-is-ok-on-a-read-only-disk.md) | 3 | wrong answer | **open** |
@@ -344,6 +370,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [joint-package-is-called-refused](joint-package-is-called-refused.md) | 3 | wrong answer | fixed |
 | [kill-after-a-block-hides-a-conflict](kill-after-a-block-hides-a-conflict.md) | 3 | wrong answer | fixed |
 | [long-poll-goes-back-a-block](long-poll-goes-back-a-block.md) | 3 | wrong answer | fixed |
+| [long-poll-goes-back-to-a-paused-leaders-tip](long-poll-goes-back-to-a-paused-leaders-tip.md) | 3 | wrong answer | **open** |
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | fixed |
 | [member-on-an-old-tip-tells-events](member-on-an-old-tip-tells-events.md) | 3 | wrong answer | fixed |
 | [members-status-is-ok-while-another-is-down](members-status-is-ok-while-another-is-down.md) | 3 | wrong answer | **open** |
@@ -356,7 +383,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [receipts-expire-without-watches](receipts-expire-without-watches.md) | 3 | wrong answer | fixed |
 | [repeat-lowers-a-stamp](repeat-lowers-a-stamp.md) | 3 | wrong answer | fixed |
 | [returned-builder-is-not-counted](returned-builder-is-not-counted.md) | 3 | wrong answer | fixed |
-| [script-that-is-a-point-cannot-be-spent](script-that-is-a-point-cannot-be-spent.md) | 3 | wrong answer | **open** |
+| [script-that-is-a-point-cannot-be-spent](script-that-is-a-point-cannot-be-spent.md) | 3 | wrong answer | fixed |
 | [small-number-counts-as-an-empty-push](small-number-counts-as-an-empty-push.md) | 3 | wrong answer | **open** |
 | [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | fixed |
 | [start-pages-for-a-confirmed-ladder](start-pages-for-a-confirmed-ladder.md) | 3 | wrong answer | fixed |
@@ -374,6 +401,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-members-elect-for-ever](slow-members-elect-for-ever.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
+| [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | **open** |
 | [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
@@ -415,6 +443,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [large-circle-misses-an-ending](large-circle-misses-an-ending.md) | 3 | broken promise | fixed |
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | limit |
+| [leaderless-blocks-count-as-one](leaderless-blocks-count-as-one.md) | 3 | broken promise | **open** |
+| [leaderless-firing-shows-a-refused-rung](leaderless-firing-shows-a-refused-rung.md) | 3 | broken promise | **open** |
 | [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
 | [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
@@ -435,6 +465,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [payment-keeps-its-old-feerate](payment-keeps-its-old-feerate.md) | 3 | broken promise | fixed |
 | [payments-are-late-on-the-small-side-of-a-split](payments-are-late-on-the-small-side-of-a-split.md) | 3 | broken promise | fixed |
+| [quick-catch-up-skips-the-refill](quick-catch-up-skips-the-refill.md) | 3 | broken promise | **open** |
 | [receipt-under-the-floor-is-missed](receipt-under-the-floor-is-missed.md) | 3 | broken promise | fixed |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |
