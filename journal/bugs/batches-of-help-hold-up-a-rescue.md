@@ -1,15 +1,11 @@
 # batches-of-help-hold-up-a-rescue
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security, broken promise
 - **Found by:** the independent test of the fixes for crowds
 - **Cases:** `batches_of_help_do_not_hold_up_a_rescue`
-- **Tests:** none
-
-## Known issue
-
-A crowd of strangers that send batches of `help` holds up a rescue for many seconds.
+- **Tests:** `batches_of_help_do_not_hold_up_a_rescue`
 
 ## How it showed
 
@@ -24,3 +20,11 @@ A crowd of strangers that send batches of `help` holds up a rescue for many seco
 ## Cure
 
 Build the text in `Answer::later`, with a true count of items, or build it once and share it.
+
+## Fix
+
+A worker builds the text, in its turn.
+
+## Cost
+
+Two changes of thread for each call.

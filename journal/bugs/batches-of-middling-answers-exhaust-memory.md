@@ -1,15 +1,11 @@
 # batches-of-middling-answers-exhaust-memory
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security, crash or hang
 - **Found by:** the independent test of the fixes for crowds
 - **Cases:** `batches_of_middling_answers_take_bounded_memory`
-- **Tests:** none
-
-## Known issue
-
-A crowd of batches whose answers are each under 1 MiB can take more than twice the 2 GiB that replies are allowed.
+- **Tests:** `batches_of_middling_answers_take_bounded_memory`
 
 ## How it showed
 
@@ -24,3 +20,11 @@ A crowd of batches whose answers are each under 1 MiB can take more than twice t
 ## Cure
 
 Count a reply's capacity, and take the room before the buffer grows. A list of pieces would need no growing at all. Let strangers' batches wait for a place before they begin a large reply.
+
+## Fix
+
+A reply of over 128 KiB grows by quarters, and is counted in steps of that size. A stranger's batch stops there once the room is gone. A trip's answers are written in one turn, and each kind of caller has its own turns at the disk.
+
+## Cost
+
+A stranger's read of the disk can wait for another's whole trip.

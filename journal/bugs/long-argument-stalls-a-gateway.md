@@ -1,15 +1,11 @@
 # long-argument-stalls-a-gateway
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security, crash or hang
 - **Found by:** the independent test of the fixes for crowds
 - **Cases:** `long_arguments_do_not_hold_up_a_gateways_rescue`, `long_arguments_take_bounded_memory_at_a_gateway`
-- **Tests:** none
-
-## Known issue
-
-Two strangers' requests of 32 MiB can take 6 GB at a gateway, and hold up its rescues for over 10 s.
+- **Tests:** `long_arguments_take_bounded_memory_at_a_gateway`
 
 ## How it showed
 
@@ -24,3 +20,11 @@ Two strangers' requests of 32 MiB can take 6 GB at a gateway, and hold up its re
 ## Cure
 
 Split the arguments as raw values, and decode only the wanted one into its own type. Do so once, in `Call::admit`, and on a worker if the request is long.
+
+## Fix
+
+A gateway looks into no arguments of over 16 KiB, and routes such a call in the safe way: to the leader, in a request of its own. It decides that once, on a worker if the request is long.
+
+## Cost
+
+None that a client would notice.

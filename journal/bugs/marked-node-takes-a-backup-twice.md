@@ -1,15 +1,11 @@
 # marked-node-takes-a-backup-twice
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of the fixes for backups
 - **Cases:** `second_restore_of_a_marked_backup_adds_nothing`
-- **Tests:** none
-
-## Known issue
-
-While a node is still marked incomplete, a second restore of the same backup arms again what was abandoned since the first.
+- **Tests:** `second_restore_of_a_marked_backup_adds_nothing`
 
 ## How it showed
 
@@ -24,3 +20,11 @@ While a node is still marked incomplete, a second restore of the same backup arm
 ## Cure
 
 A loss already voids a lone node's runs, so let a restore go by them alone. Only overwriting needs the node to be complete.
+
+## Fix
+
+A restore goes by the runs alone, and only overwriting needs a complete node. A start that still has the mark voids the runs again, and then the tombstones keep ended records ended.
+
+## Cost
+
+None.

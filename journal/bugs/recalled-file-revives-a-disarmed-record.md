@@ -1,15 +1,11 @@
 # recalled-file-revives-a-disarmed-record
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of the fixes for backups
 - **Cases:** `unread_file_that_returns_after_a_restore_revives_nothing`
-- **Tests:** none
-
-## Known issue
-
-If an `.unread` file becomes readable after a restore, the next start arms again what was abandoned since.
+- **Tests:** `unread_file_that_returns_after_a_restore_revives_nothing`
 
 ## How it showed
 
@@ -24,3 +20,11 @@ Since [the fix of first-restore-shuts-out-the-rest](first-restore-shuts-out-the-
 ## Cure
 
 Believe the deletions of a log that is sound by itself, and add the recalled file's records to it as an import would. Writing down the endings of armed records would also cure this case.
+
+## Fix
+
+A wallet's removal is now [written down](unrelated-damage-revives-a-disarmed-record.md), so no salvage undoes it.
+
+## Cost
+
+None beyond that.

@@ -1,15 +1,11 @@
 # runs-vouch-for-an-older-store
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of the fixes for backups
 - **Cases:** `copy_without_runs_that_is_put_back_neither_skips_nor_overwrites`, `old_image_that_started_on_a_full_disk_neither_skips_nor_overwrites`
-- **Tests:** none
-
-## Known issue
-
-An old data directory can still skip and overwrite its later backup, if it is a copy from before the upgrade that was unpacked over the present one, or an image that first starts on a full disk.
+- **Tests:** `copy_without_runs_that_is_put_back_neither_skips_nor_overwrites`, `old_image_that_started_on_a_full_disk_neither_skips_nor_overwrites`
 
 ## How it showed
 
@@ -24,3 +20,11 @@ Nothing binds the file `runs` to the log (`crates/daemon/src/storage/runs.rs`). 
 ## Cure
 
 Void the list if the log is behind where the last run began, and keep that run's name in `store` too, so that the two must match. Never go on under an old name: keep the new one in memory, and write it before a backup is given it.
+
+## Fix
+
+The file notes where the last run began, and is void if the log is behind that. A start always draws a new name. If the disk refuses it, it is written after the first write that the store takes.
+
+## Cost
+
+None.

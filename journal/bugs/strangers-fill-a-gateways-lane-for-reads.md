@@ -1,15 +1,11 @@
 # strangers-fill-a-gateways-lane-for-reads
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** security, broken promise
 - **Found by:** the independent test of the fixes for crowds
 - **Cases:** `strangers_listings_do_not_hold_up_a_wallets_read_at_a_gateway`
-- **Tests:** none
-
-## Known issue
-
-At a gateway, a crowd of strangers' listings holds up a wallet's dry runs and statuses for 10 s.
+- **Tests:** `strangers_listings_do_not_hold_up_a_wallets_read_at_a_gateway`
 
 ## How it showed
 
@@ -24,3 +20,11 @@ At a gateway, a crowd of strangers' listings holds up a wallet's dry runs and st
 ## Cure
 
 Keep the lanes `ByRole`, as the node does its turns. Strangers share the lanes of submissions too, which was not tried.
+
+## Fix
+
+Strangers and readers have lanes of their own, for submissions too.
+
+## Cost
+
+Theirs are an eighth as wide, so that all fit in a member's connections: 128 submissions and 64 reads at once.

@@ -1,15 +1,11 @@
 # unread-runs-make-a-restore-revive
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of the fixes for backups
 - **Cases:** `restore_adds_nothing_after_one_failed_read_of_runs`
-- **Tests:** none
-
-## Known issue
-
-After one failed read of the file `runs`, a restore to a node that has lost nothing brings back abandoned armed records and watches.
+- **Tests:** `restore_adds_nothing_after_one_failed_read_of_runs`
 
 ## How it showed
 
@@ -24,3 +20,11 @@ After one failed read of the file `runs`, a restore to a node that has lost noth
 ## Cure
 
 Tell a failed read from a missing file: read again, or fail the start. If the list is really gone and no loss is known, ask for `--merge`.
+
+## Fix
+
+A file that cannot be read, even at a second try, leaves a mark in the new list. A restore of a backup that the list does not name then needs `--merge`.
+
+## Cost
+
+After such damage, the old backup must be moved aside.

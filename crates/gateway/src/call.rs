@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
+/// Longer arguments are passed on unread, since they can take a hundred times their size once decoded.
+const MAX_READ_PARAMS_BYTES: usize = 16 << 10;
+
 /// What a client is told: a node's result as the node wrote it, or an error.
 pub type Outcome = Result<Box<RawValue>, RpcError>;
 
@@ -20,13 +23,21 @@ pub struct Call {
     pub params: Option<Box<RawValue>>,
     pub role: Role,
     pub class: Class,
+    /// Whether its answer can take many megabytes, so that it should have a request of its own.
+    pub may_be_large: bool,
 }
 
 impl Call {
     /// A read of the gateway's own.
     pub fn new(method: &str, params: Value) -> Self {
         let params = Some(params).filter(|params| !params.is_null()).map(|params| raw(&params));
-        Self { method: method.to_owned(), params, role: Role::Operator, class: Class::Plain }
+        Self {
+            method: method.to_owned(),
+            params,
+            role: Role::Operator,
+            class: Class::Plain,
+            may_be_large: false,
+        }
     }
 
     pub fn tip() -> Self {
@@ -39,8 +50,10 @@ impl Call {
             .ok_or_else(|| Code::MethodNotFound.because("Method not found"))?;
         role.require(access, &request.method)?;
         let params = request.params.map(ToOwned::to_owned);
-        let call = Self { method: request.method.into_owned(), params, role, class };
-        Ok(if call.leaves_pool_out() { Self { class: Class::Plain, ..call } } else { call })
+        let call =
+            Self { method: request.method.into_owned(), params, role, class, may_be_large: false };
+        let class = if call.leaves_pool_out() { Class::Plain } else { class };
+        Ok(Self { class, may_be_large: call.asks_for_much(), ..call })
     }
 
     /// Whether it saves or ends a record.
@@ -62,9 +75,14 @@ impl Call {
         self.params.as_ref().map_or(0, |params| params.get().len())
     }
 
+    fn read_params(&self) -> Option<Value> {
+        let params = self.params.as_ref().filter(|_| self.size_bytes() <= MAX_READ_PARAMS_BYTES)?;
+        serde_json::from_str(params.get()).ok()
+    }
+
     /// The argument in this place, or of this name.
     pub fn param(&self, place: usize, name: &str) -> Option<Value> {
-        let params: Value = serde_json::from_str(self.params.as_ref()?.get()).ok()?;
+        let params = self.read_params()?;
         params.get(place).or(params.get(name)).or(params["args"].get(place)).cloned()
     }
 
@@ -82,8 +100,7 @@ impl Call {
         }
     }
 
-    /// Whether its answer can take many megabytes, so that it should have a request of its own.
-    pub fn may_be_large(&self) -> bool {
+    fn asks_for_much(&self) -> bool {
         match self.method.as_str() {
             "listspends" | "getblock" | "getblockscripts" | "getrawmempool" | "getpoolchanges" => {
                 true
@@ -91,16 +108,17 @@ impl Call {
             "listpackages" => {
                 self.option(0, "txid").is_null() || self.option(0, "snapshot") == true
             }
-            "gettxspendingprevout" => self.option(1, "return_spending_tx") == true,
+            "gettxspendingprevout" => {
+                self.size_bytes() > MAX_READ_PARAMS_BYTES
+                    || self.option(1, "return_spending_tx") == true
+            }
             _ => false,
         }
     }
 
     /// A `getblocktemplate` without its `longpollid`, and the tip that this names.
     pub fn without_long_poll(&self) -> (Self, Option<BlockHash>) {
-        let params =
-            self.params.as_ref().and_then(|params| serde_json::from_str(params.get()).ok());
-        let mut params: Value = params.unwrap_or_default();
+        let Some(mut params) = self.read_params() else { return (self.clone(), None) };
         let known = ["/0", "/template_request", "/args/0"].into_iter().find_map(|place| {
             let id =
                 params.pointer_mut(place)?.get_mut("longpollid").filter(|id| id.is_string())?;
@@ -113,10 +131,19 @@ impl Call {
 /// `client`, in the role of whoever made `calls`. The gateway's own password may be a wallet's, so an
 /// operator's calls name no role.
 pub fn acting_for(client: Client, calls: &[Call]) -> Client {
-    match calls.iter().find(|call| call.role != Role::Operator) {
-        Some(call) => client.with_role(call.role),
-        None => client,
+    match role_of(calls) {
+        Role::Operator => client,
+        role => client.with_role(role),
     }
+}
+
+/// The role of whoever made `calls`, which may have some of the gateway's own among them.
+pub fn role_of(calls: &[Call]) -> Role {
+    calls
+        .iter()
+        .map(|call| call.role)
+        .find(|role| *role != Role::Operator)
+        .unwrap_or(Role::Operator)
 }
 
 /// A node's own answer, to pass on to the client. Any other failure is the outer error.

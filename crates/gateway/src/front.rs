@@ -30,15 +30,21 @@ const BYTES_AT_ONCE: usize = 1 << 20;
 /// Answers a `POST /`. Each call sees the effects of those before it.
 pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response {
     let requests = gateway.requests.lock().expect("a panic ends the process").clone();
-    let Upload { body, room: _room, elements } = match requests.read(request, role).await {
+    let Upload { body, room, elements } = match requests.read(request, role).await {
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),
     };
-    let Body { is_batch, calls } = Body::parse(&body);
-    let (envelopes, requests): (_, Vec<_>) = calls.into_iter().unzip();
-    let mut replies =
-        Replies::new(is_batch, envelopes, &gateway.budget.for_role(role)).keeping(elements);
-    let calls = Vec::from_iter(requests.into_iter().map(|request| Call::admit(request?, role)));
+    let (is_long, budget) = (room.is_some() || elements.is_some(), gateway.budget.for_role(role));
+    let decode = move || {
+        let Body { is_batch, calls } = Body::parse(&body);
+        let (envelopes, requests): (_, Vec<_>) = calls.into_iter().unzip();
+        let calls = Vec::from_iter(requests.into_iter().map(|request| Call::admit(request?, role)));
+        (Replies::new(is_batch, envelopes, &budget).keeping(elements), calls)
+    };
+    let (mut replies, calls) = match is_long {
+        true => tokio::task::spawn_blocking(decode).await.expect("a panic ends the process"),
+        false => decode(),
+    };
     let (mut calls, mut waiting_since) = (calls.into_iter().peekable(), None);
     let mut leave_to_run = Ok(());
     while let Some(first) = calls.next() {
@@ -113,7 +119,7 @@ fn take_run(first: Call, rest: &mut Peekable<vec::IntoIter<Result<Call, RpcError
 fn company(call: &Call) -> (Class, usize) {
     match call.class {
         _ if call.is_change() => (Class::Change, CHANGES_AT_ONCE),
-        Class::Status | Class::Exact | Class::Plain if !call.may_be_large() => {
+        Class::Status | Class::Exact | Class::Plain if !call.may_be_large => {
             (call.class, READS_AT_ONCE)
         }
         class => (class, 1),

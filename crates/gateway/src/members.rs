@@ -3,6 +3,7 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
+use ferro_rpc::auth::ByRole;
 use ferro_rpc::client::{CallError, Client};
 use ferro_rpc::route::Route;
 use ferro_rpc::text::Budget;
@@ -11,13 +12,15 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::Config;
-use crate::call::{Call, Outcome, acting_for, outcome_of};
+use crate::call::{Call, Outcome, acting_for, outcome_of, role_of};
 use crate::ungrouped;
 use crate::view::{Health, MemberHealth, View};
 
 /// The requests of each [`Lane`] that may be under way at one member, each on a connection of its own.
 /// Stops a flood of calls from using up the member's connections.
 const REQUESTS_PER_LANE: [usize; 5] = [1_024, 1_024, 512, 512, 512];
+/// Strangers and readers have lanes of their own, this many times narrower, so that all fit in 4,096.
+const OUTSIDERS_PART: usize = 8;
 /// Stops calls from piling up behind a member that answers the monitor and nothing else.
 const LONGEST_QUEUE: Duration = Duration::from_secs(10);
 /// The most that a client may wait for a member that is up. Making many blocks can take minutes.
@@ -40,7 +43,7 @@ pub struct Group {
 struct Port {
     url: String,
     client: Mutex<Client>,
-    lanes: [Semaphore; 5],
+    lanes: ByRole<[Semaphore; 5]>,
 }
 
 /// Requests that wait only for each other, so that nothing else can hold up a rescue.
@@ -66,7 +69,11 @@ impl Group {
         let ports = config.nodes.iter().map(|node| {
             let client = node.client(trust)?.with_timeout(LONGEST_CALL);
             let (url, client) = (node.rpc.clone(), client.with_budget(budget.clone()).into());
-            Ok(Port { url, client, lanes: REQUESTS_PER_LANE.map(Semaphore::new) })
+            let lanes = ByRole::of(
+                [1, OUTSIDERS_PART]
+                    .map(|part| REQUESTS_PER_LANE.map(|all| Semaphore::new(all / part))),
+            );
+            Ok(Port { url, client, lanes })
         });
         let patience = Duration::from_millis(config.patience_ms);
         Ok(Self {
@@ -211,7 +218,7 @@ impl Group {
         calls: &[Call],
     ) -> Result<Answers, CallError> {
         let send = async {
-            let lane = &self.ports[member].lanes[Lane::of(calls, route) as usize];
+            let lane = &self.ports[member].lanes[role_of(calls)][Lane::of(calls, route) as usize];
             let _place = timeout(LONGEST_QUEUE, lane.acquire())
                 .await
                 .map_err(|_| CallError::NotConnected("too many calls are waiting for it".into()))?;

@@ -101,6 +101,11 @@ impl<T> ByRole<T> {
     pub fn new(make: impl Fn() -> T) -> Self {
         Self([make(), make()])
     }
+
+    /// Takes the others', and then the outsiders'.
+    pub fn of(both: [T; 2]) -> Self {
+        Self(both)
+    }
 }
 
 impl<T> std::ops::Index<Role> for ByRole<T> {

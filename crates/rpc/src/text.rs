@@ -16,14 +16,18 @@ const MAX_REPLY_BYTES: usize = 512 << 20;
 /// Stops many clients, or a few that do not read, from doing so together.
 const ALL_REPLIES_BYTES: usize = 2 << 30;
 /// An answer of this size is always written, so that a change is never made and then not reported.
-/// It is also the step by which room is taken.
 const SMALL_BYTES: usize = 1 << 20;
+/// The step by which room is taken.
+const STEP_BYTES: usize = 128 << 10;
+const MARGIN_BYTES: usize = 16 << 10;
 
 /// The memory that a server's large replies share. Clones share it.
 #[derive(Clone, Debug)]
 pub struct Budget {
     reply_bytes: usize,
     all_bytes: usize,
+    /// A batch goes on until its reply is so long, even if there is no room.
+    sure_bytes: usize,
     taken_bytes: Arc<AtomicUsize>,
     /// When a reply last found no room.
     last_shortage: Arc<Mutex<Option<Instant>>>,
@@ -57,13 +61,23 @@ impl Default for Budget {
 
 impl Budget {
     pub(crate) fn new(reply_bytes: usize, all_bytes: usize) -> Self {
-        Self { reply_bytes, all_bytes, taken_bytes: Arc::default(), last_shortage: Arc::default() }
+        Self {
+            reply_bytes,
+            all_bytes,
+            sure_bytes: SMALL_BYTES,
+            taken_bytes: Arc::default(),
+            last_shortage: Arc::default(),
+        }
     }
 
     /// As much of it as callers in `role` may use. Outsiders leave a quarter to the others.
     pub fn for_role(&self, role: Role) -> Self {
-        let kept_bytes = if role.is_outsider() { self.all_bytes / 4 } else { 0 };
-        Self { all_bytes: self.all_bytes - kept_bytes, ..self.clone() }
+        match role.is_outsider() {
+            true => {
+                Self { all_bytes: self.all_bytes / 4 * 3, sure_bytes: STEP_BYTES, ..self.clone() }
+            }
+            false => self.clone(),
+        }
     }
 
     pub(crate) fn was_short_since(&self, moment: Instant) -> bool {
@@ -78,14 +92,14 @@ impl Budget {
     pub fn take(&self, bytes: usize) -> Option<Share> {
         let mut share = Share { budget: self.clone(), bytes: 0 };
         share.cover(bytes);
-        (!share.is_overdrawn()).then_some(share)
+        (!share.is_overdrawn(SMALL_BYTES)).then_some(share)
     }
 }
 
 impl Share {
     /// Takes or gives back room, to fit a reply of this length. A small one takes none.
     fn cover(&mut self, bytes: usize) {
-        let bytes = bytes - bytes % SMALL_BYTES;
+        let bytes = bytes - bytes % STEP_BYTES;
         if bytes != self.bytes {
             self.budget.taken_bytes.fetch_add(bytes, Relaxed);
             self.budget.taken_bytes.fetch_sub(std::mem::replace(&mut self.bytes, bytes), Relaxed);
@@ -93,9 +107,9 @@ impl Share {
     }
 
     /// If it is, the clients that are slow to take their replies make way.
-    fn is_overdrawn(&self) -> bool {
-        let is_overdrawn =
-            self.bytes > 0 && self.budget.taken_bytes.load(Relaxed) > self.budget.all_bytes;
+    fn is_overdrawn(&self, sure_bytes: usize) -> bool {
+        let is_overdrawn = self.bytes >= sure_bytes
+            && self.budget.taken_bytes.load(Relaxed) > self.budget.all_bytes;
         if is_overdrawn {
             *self.budget.last_shortage() = Some(Instant::now());
         }
@@ -138,7 +152,7 @@ impl Text {
         if self.bytes.len() + unwritten_bytes > self.share.budget.reply_bytes {
             return Err(Code::Misc.because("Not run: the batch's reply is already too large"));
         }
-        match self.share.is_overdrawn() {
+        match self.share.is_overdrawn(self.share.budget.sure_bytes) {
             true => Err(Code::Misc.because(format!("Not run: {NO_ROOM}"))),
             false => Ok(()),
         }
@@ -165,12 +179,8 @@ impl Text {
             )));
         }
         self.share.cover(length);
-        if self.share.is_overdrawn() {
+        if self.share.is_overdrawn(SMALL_BYTES) {
             return Err(io::Error::other(NO_ROOM));
-        }
-        // A buffer that doubled could take twice what it is counted for.
-        if self.bytes.capacity() < length + SMALL_BYTES {
-            self.bytes.reserve_exact(length + length / 4 + SMALL_BYTES - self.bytes.len());
         }
         Ok(())
     }
@@ -185,6 +195,10 @@ impl io::Write for Text {
         let length = self.bytes.len() + bytes.len();
         if length >= self.answer_start.max(self.share.bytes) + SMALL_BYTES {
             self.make_room(length)?;
+        }
+        // A buffer that doubled could take twice what it is counted for. The margin is for envelopes.
+        if length > STEP_BYTES && length + MARGIN_BYTES > self.bytes.capacity() {
+            self.bytes.reserve_exact(bytes.len() + length / 4);
         }
         self.bytes.extend_from_slice(bytes);
         Ok(bytes.len())

@@ -5,7 +5,6 @@
 //! A change of kind is a barrier, so a read sees every submission before it and none after it.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
@@ -16,7 +15,6 @@ use ferro_rpc::limit::{Permit, may_go_on};
 use ferro_rpc::requests::Upload;
 use ferro_rpc::route::{Route, Setback};
 use ferro_rpc::text::Budget;
-use tokio::sync::Semaphore;
 
 use super::Backend;
 use super::admission::Lane;
@@ -102,10 +100,7 @@ pub(super) async fn run(
         let awaits_retry = is_routed && outcomes.iter().any(is_to_be_sent_again);
         replies = match are_submissions {
             true => outcomes.into_iter().fold(replies, PartialReply::with),
-            false => {
-                let places = (&backend.turns[backend.role], &backend.disk_reads);
-                write(places, replies, outcomes, are_reads).await
-            }
+            false => write(&backend.turns[backend.role], replies, outcomes, are_reads).await,
         };
         if !plans.is_empty() {
             tokio::task::yield_now().await;
@@ -118,8 +113,8 @@ pub(super) async fn run(
 /// Writes the answers of one trip: here if that is quick, and else on a worker, in their turn. The
 /// worker keeps that turn, or hanging up would be a way to start more.
 async fn write(
-    (turns, disk_reads): (&Turns, &Arc<Semaphore>),
-    mut replies: PartialReply,
+    turns: &Turns,
+    replies: PartialReply,
     outcomes: Vec<Outcome>,
     are_reads: bool,
 ) -> PartialReply {
@@ -128,23 +123,16 @@ async fn write(
         let room = if are_reads { replies.check_room() } else { Ok(()) };
         replies.with(room.and(outcome))
     };
-    let is_quick =
-        outcomes.iter().filter_map(items_of).fold(0, usize::saturating_add) <= INLINE_ITEMS;
-    let mut outcomes = outcomes.into_iter().peekable();
-    while let Some(first) = outcomes.next() {
-        replies = if items_of(&first).is_none() {
-            let turn = disk_reads.clone().acquire_owned().await;
-            on_worker(move || (answer(replies, first), turn).0).await
-        } else if is_quick {
-            answer(replies, first)
-        } else {
-            let more = std::iter::from_fn(|| outcomes.next_if(|next| items_of(next).is_some()));
-            let run = Vec::from_iter([first].into_iter().chain(more));
-            let turn = turns.take(Errand::Writing, 1).await;
-            on_worker(move || (run.into_iter().fold(replies, answer), turn).0).await
-        };
-    }
-    replies
+    let items =
+        outcomes.iter().try_fold(0_usize, |sum, next| Some(sum.saturating_add(items_of(next)?)));
+    let write_all = move || outcomes.into_iter().fold(replies, answer);
+    let errand = match items {
+        Some(..=INLINE_ITEMS) => return write_all(),
+        Some(_) => Errand::Writing,
+        None => Errand::Searching,
+    };
+    let turn = turns.take(errand, 1).await;
+    on_worker(move || (write_all(), turn).0).await
 }
 
 /// How many items an answer has. `None` if it reads the disk.
@@ -274,7 +262,7 @@ async fn submit_together(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::RwLock;
+    use std::sync::{Arc, RwLock};
     use std::time::Duration;
 
     use futures_util::future::join_all;
@@ -282,8 +270,8 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+    use crate::rpc::MAX_WORKERS;
     use crate::rpc::plan::Answer;
-    use crate::rpc::{MAX_DISK_READS, MAX_WORKERS};
 
     #[test]
     fn answers_from_the_disk_leave_threads_for_other_long_ones() {
@@ -292,14 +280,13 @@ mod tests {
             .max_blocking_threads(MAX_WORKERS)
             .build()
             .unwrap();
-        let (disk_reads, disk) =
-            (Arc::new(Semaphore::new(MAX_DISK_READS)), Arc::new(RwLock::new(())));
+        let disk = Arc::new(RwLock::new(()));
         let turns = Turns::new();
         let _hang = disk.write().unwrap();
         let answer = |outcome| {
             let head = Head { role: Role::Operator, route: None, member: None };
             let replies = decode(b"{}", &head, &Budget::default(), None).0;
-            write((&turns, &disk_reads), replies, vec![outcome], true)
+            write(&turns, replies, vec![outcome], true)
         };
         let searches = (0..2 * MAX_WORKERS).map(|_| {
             let disk = disk.clone();

@@ -46,7 +46,7 @@ use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
 use ferro_rpc::tls::{Certificate, CertificateFiles};
 use ferro_rpc::{envelope, error, server};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use events::EventLog;
@@ -63,9 +63,7 @@ use crate::{NodeHandle, Stopped, storage};
 
 /// Threads for long requests and replies. They start when needed, and end when idle. Answers
 /// leave four of them to requests.
-const MAX_WORKERS: usize = MAX_DISK_READS + 2 * Errand::Writing.places() + 4;
-/// So many of them may read the disk. Stops searches of blocks from holding up a template or a large request.
-const MAX_DISK_READS: usize = 4;
+const MAX_WORKERS: usize = 2 * (Errand::Writing.places() + Errand::Searching.places()) + 4;
 
 /// The thread that serves clients. Dropping it lets the replies under way leave, and waits for it.
 pub(crate) struct Server {
@@ -98,7 +96,6 @@ struct Shared {
     /// Held while `/health` is read. It needs no password, so a flood of them gets one place in the
     /// main loop's queue.
     health_reads: Mutex<()>,
-    disk_reads: Arc<Semaphore>,
     snapshots: snapshots::Snapshots,
     requests: Requests,
     budget: Budget,
@@ -145,7 +142,6 @@ impl Server {
             submissions: metrics::Submissions::new(),
             long_reads: ByRole::new(Mutex::default),
             health_reads: Mutex::default(),
-            disk_reads: Arc::new(Semaphore::new(MAX_DISK_READS)),
             snapshots: snapshots::Snapshots::default(),
             requests: Requests::new(MAX_REQUEST_BYTES.max(block_digits + (1 << 10))),
             budget: Budget::default(),

@@ -45,7 +45,10 @@ impl Origin {
     pub fn includes(&self, other: &Self) -> bool {
         let wanted = other.reaches().last().expect("there is always one");
         let covers = |own: Reach| own.run == wanted.run && own.position >= wanted.position;
-        self.id == other.id && self.complete && self.reaches().any(covers)
+        // A loss voids the runs, and not a bare position.
+        self.id == other.id
+            && (self.complete || !self.runs.is_empty())
+            && self.reaches().any(covers)
     }
 
     /// Its `runs`, if it names any.

@@ -15,6 +15,8 @@ pub(super) enum Errand {
     Reading,
     /// A long answer, while a worker writes it.
     Writing,
+    /// The same if it reads the disk, which must hold up no other answer.
+    Searching,
     /// A copy of the pool, until it is written.
     Listing,
     /// The same for its changes, which an index needs sooner than a crowd of listings would allow.
@@ -26,13 +28,20 @@ pub(super) enum Errand {
 }
 
 impl Errand {
-    const ALL: [Self; 6] =
-        [Self::Reading, Self::Writing, Self::Listing, Self::Feeding, Self::Template, Self::Inquiry];
+    const ALL: [Self; 7] = [
+        Self::Reading,
+        Self::Writing,
+        Self::Searching,
+        Self::Listing,
+        Self::Feeding,
+        Self::Template,
+        Self::Inquiry,
+    ];
 
     pub const fn places(self) -> usize {
         match self {
             Self::Reading => 1_024,
-            Self::Writing | Self::Inquiry => 4,
+            Self::Writing | Self::Searching | Self::Inquiry => 4,
             Self::Listing | Self::Feeding | Self::Template => 2,
         }
     }

@@ -114,6 +114,7 @@ impl Identity {
         {
             // If the disk is failing, the log says so.
             _ = state.write(&self.dir);
+            self.runs.note_progress();
         }
     }
 

@@ -5,6 +5,7 @@
 //! The directory notes how far it includes each run. A loss voids that, and a restore makes it good.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ferro_store::DataDir;
@@ -28,36 +29,55 @@ impl Reach {
     pub fn unnamed(position: u64) -> Self {
         Self { run: 0, position }
     }
+
+    /// Stands for the runs that a damaged file had named.
+    pub const FORGOTTEN: Self = Self { run: 1, position: 0 };
 }
 
 #[derive(Debug)]
 pub(crate) struct Runs {
     /// Locked while the file is written.
     dir: Mutex<Arc<DataDir>>,
-    /// Oldest first, and ending with this run. Never locked while the disk is used.
+    /// Oldest first, and ending with this run as it began. Never locked while the disk is used.
     known: Mutex<Vec<Reach>>,
+    /// Whether the disk has refused the file since this run began.
+    is_unwritten: AtomicBool,
 }
 
 impl Runs {
     pub(super) fn new(dir: Arc<DataDir>) -> Self {
-        let known = dir.recall(FILE).and_then(|json| serde_json::from_slice(&json).ok());
-        let known = known.filter(|known: &Vec<_>| !known.is_empty());
-        Self { dir: dir.into(), known: known.unwrap_or(vec![Reach::unnamed(0)]).into() }
+        let read = || {
+            serde_json::from_slice(&dir.recall(FILE)?)
+                .ok()
+                .filter(|known: &Vec<_>| !known.is_empty())
+        };
+        let known = read().or_else(read).unwrap_or_else(|| {
+            let is_damaged = dir.path().join(FILE).try_exists().unwrap_or(true);
+            is_damaged.then_some(Reach::FORGOTTEN).into_iter().chain([Reach::unnamed(0)]).collect()
+        });
+        Self { dir: dir.into(), known: known.into(), is_unwritten: false.into() }
     }
 
-    /// Begins a run on a store that is at `position`. If that cannot be noted, the last run goes on.
+    /// Begins a run on a store that is at `position`.
     pub(super) fn begin(&self, position: u64, is_complete: bool) {
-        let before = self.known().clone();
-        self.known().last_mut().expect("there is always one").position = position;
-        self.known().push(new_run());
-        if !is_complete {
-            self.note_loss();
+        let mut known = self.known();
+        match known.last_mut() {
+            // A log that is behind where the last run began is not the one that the file is about.
+            Some(last) if is_complete && last.position <= position => last.position = position,
+            _ => known.clear(),
         }
+        known.push(Reach { position, ..new_run() });
+        drop(known);
         if let Err(error) = self.write() {
             tracing::warn!(%error, "cannot note this start for the backups");
-            if is_complete {
-                *self.known() = before;
-            }
+            self.is_unwritten.store(true, Relaxed);
+        }
+    }
+
+    /// The store has taken a write, which the next start must not credit to an earlier run.
+    pub(super) fn note_progress(&self) {
+        if self.is_unwritten.load(Relaxed) && self.write().is_ok() {
+            self.is_unwritten.store(false, Relaxed);
         }
     }
 
@@ -69,7 +89,14 @@ impl Runs {
     /// What the store includes now that it is at `position`, ending with this run.
     pub(crate) fn at(&self, position: u64) -> Vec<Reach> {
         let mut known = self.known().clone();
-        known.last_mut().expect("there is always one").position = position;
+        match &mut known[..] {
+            // The next start may never hear of this run, and nothing has changed since the last.
+            [.., last, _] if last.position == position && self.is_unwritten.load(Relaxed) => {
+                _ = known.pop()
+            }
+            [.., this] => this.position = position,
+            [] => {}
+        }
         known
     }
 

@@ -1,7 +1,7 @@
 //! Whose records a backup has, and what follows from that for a backup and a restore.
 
 use anyhow::bail;
-use ferro_daemon::rpc::Origin;
+use ferro_daemon::rpc::{Origin, Reach};
 use serde::Deserialize;
 
 /// What the first line of a backup says of the whole file.
@@ -32,8 +32,8 @@ impl Head {
     pub fn may_be_replaced(&self, store: &Origin) -> anyhow::Result<()> {
         let why = match &self.store {
             _ if self.entries == Some(0) => return Ok(()),
-            Some(own) if store.includes(own) => return Ok(()),
             _ if !store.complete => "the node may lack some of its records",
+            Some(own) if store.includes(own) => return Ok(()),
             None => "the file does not say whose backup it is",
             Some(own) if own.id != store.id => {
                 "the file is a backup of another node or group, or of a data directory that is gone"
@@ -52,6 +52,10 @@ impl Head {
     pub fn verdict(&self, target: &Origin, is_empty: bool) -> anyhow::Result<Verdict> {
         match &self.store {
             Some(own) if target.includes(own) => Ok(Verdict::Skip),
+            Some(own) if own.id == target.id && target.runs.contains(&Reach::FORGOTTEN) => bail!(
+                "the node cannot tell whether it has had these records, so nothing was restored. --merge adds \
+                 them all, and may bring back some that have ended"
+            ),
             Some(own) if own.id == target.id => Ok(Verdict::Import),
             // It may be the node's own, but cannot show that, so it completes nothing.
             None if !target.complete => Ok(Verdict::Import),

@@ -54,5 +54,5 @@ pub(super) const METHODS: &[Method] = &[
 
 fn help(args: &Args) -> Result<Plan, RpcError> {
     let name = args.optional::<String>("command")?.unwrap_or_default();
-    Ok(Plan::settled(Answer::of(table::help(&name))))
+    Ok(Plan::settled(Answer::later(usize::MAX, move || Ok(table::help(&name)))))
 }
