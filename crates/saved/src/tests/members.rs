@@ -405,3 +405,20 @@ fn armed_records_that_a_resumed_group_has_lost_are_adopted_and_those_that_it_has
         assert_eq!((rig.saved.watch_stats().armed, rig.saved.stats().parked), (3, 0));
     }
 }
+
+#[test]
+fn a_buried_record_ends_although_the_builders_tips_were_unknown_for_a_moment() {
+    let mut rig = Rig::leader();
+    rig.answer(lone(&payment(500)));
+    rig.lead(false);
+    rig.mine(&[&payment(500)]);
+    (0..rig.settings.keep_blocks).for_each(|_| rig.mine(&[]));
+    rig.lead(true);
+    rig.with(|saved, cx| {
+        cx.agreed_height = 0;
+        saved.handle_timeout(cx);
+    });
+    assert_eq!(rig.log().entries.len(), 1);
+    rig.commit();
+    assert_eq!(rig.story().last(), Some(&"ended"));
+}

@@ -28,6 +28,8 @@ use crate::{CallId, Reply};
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How long an abandonment then waits for the members that are linked and have yet to apply it.
 const PATIENCE_FOR_ALL: Duration = Duration::from_millis(300);
+/// How long buried records wait if the builders are no longer known to have the blocks above them.
+const PATIENCE_FOR_TIPS: Duration = Duration::from_millis(250);
 /// A block can bury 100,000 records. Each that an entry ends costs a read of the disk.
 const EXPIRIES_PER_ENTRY: usize = 128;
 
@@ -249,19 +251,24 @@ impl Calls {
     }
 
     pub(super) fn propose_expiry(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
-        if !self.member.can_expire(reconciler) {
+        if !self.member.can_expire(reconciler) || cx.clock.now < self.member.expires_from {
             return;
         }
         let Reconciler { records, log_requests, .. } = reconciler;
         let due = std::iter::from_fn(|| log_requests.buried.pop_first()).take(EXPIRIES_PER_ENTRY);
         // A reorganization may have revived one since.
-        let is_buried = |serial: &Serial| {
-            records
-                .catalog
-                .slot_of(*serial)
-                .is_some_and(|slot| records.catalog.may_expire(slot, cx.agreed_height))
+        let is_buried = |serial: &Serial, height| {
+            let slot = records.catalog.slot_of(*serial);
+            slot.is_some_and(|slot| records.catalog.may_expire(slot, height))
         };
-        let due = Vec::from_iter(due.filter(is_buried));
+        let due = due.filter(|serial| is_buried(serial, cx.tip_height()));
+        // The agreed height also falls while the builders name a block that has yet to come.
+        let (due, unsure): (Vec<_>, Vec<_>) =
+            due.partition(|serial| is_buried(serial, cx.agreed_height));
+        if !unsure.is_empty() {
+            self.member.expires_from = cx.clock.now + PATIENCE_FOR_TIPS;
+            log_requests.buried.extend(unsure);
+        }
         if !due.is_empty() && self.propose(LogEntry::Expire(due.clone()), cx).is_none() {
             log_requests.buried.extend(due);
             // Until the next change of leader, or the next entry that is applied.

@@ -58,6 +58,8 @@ pub(super) struct Member {
     awaits_room: bool,
     /// No ladder climbs before this.
     climbs_from: Moment,
+    /// No buried record ends before this.
+    expires_from: Moment,
     /// Whether it has yet to look at the log that it started with.
     is_starting: bool,
     /// Whether a failed read has kept it from parking its unapplied entries.
@@ -137,10 +139,7 @@ impl Calls {
     pub(crate) fn poll_timeout(&self, reconciler: &Reconciler) -> Moment {
         let member = &self.member;
         let may_ask = member.has_leader && !member.awaits_room;
-        if member.is_starting
-            || may_ask && reconciler.log_requests.has_requests()
-            || member.can_expire(reconciler)
-        {
+        if member.is_starting || may_ask && reconciler.log_requests.has_requests() {
             return Moment::START;
         }
         let has_parked = may_ask && reconciler.records.catalog.stats().parked > 0;
@@ -152,6 +151,7 @@ impl Calls {
                 .map(|(_, proposal)| proposal.until),
             member.unconfirmed.front().map(|(_, until, ..)| *until),
             member.abandoning.front().map(|(_, until, _)| *until),
+            member.can_expire(reconciler).then_some(member.expires_from),
             has_parked.then_some(member.adoption.next_at),
         ];
         moments.into_iter().flatten().min().unwrap_or(Moment::NEVER)
