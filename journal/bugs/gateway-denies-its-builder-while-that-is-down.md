@@ -1,15 +1,11 @@
 # gateway-denies-its-builder-while-that-is-down
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** the independent test of groups under faults
 - **Cases:** `gateway_says_to_try_again_while_its_builder_is_down`
-- **Tests:** none
-
-## Known issue
-
-While the only builder in a group is down, its gateway answers a call that makes a block with the final error -1, where it should give -28.
+- **Tests:** `gateway_says_to_try_again_while_its_builder_is_down`
 
 ## Conditions
 
@@ -18,3 +14,11 @@ One member is a builder, and two are relays. The builder is killed. `generatetoa
 ## Cause
 
 `build` in `crates/gateway/src/reads.rs` skips the members that are down, and passes on the last relay's error.
+
+## Fix
+
+The error is final only if every member has given it. Otherwise it is -28.
+
+## Cost
+
+A group without a builder also gives -28 while a member is down.

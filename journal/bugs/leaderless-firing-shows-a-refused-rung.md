@@ -1,15 +1,11 @@
 # leaderless-firing-shows-a-refused-rung
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the independent test of groups under faults
 - **Cases:** `ladder_that_fires_without_a_leader_starts_on_an_acceptable_rung`
-- **Tests:** none
-
-## Known issue
-
-An armed ladder that fires while its group has no leader offers only its cheapest rung, even if every pool refuses that, until a leader is back or its deadline is two blocks away.
+- **Tests:** `a_ladder_that_fires_without_a_leader_starts_on_an_acceptable_rung`
 
 ## Conditions
 
@@ -20,3 +16,11 @@ No ladder climbs without a leader, but this one has yet to show a rung. The spec
 ## Cause
 
 `save_and_offer` in `crates/saved/src/calls/firing.rs` saves a fired ladder on rung 0, and leaves the choice of its first rung to `review_ladder` in `crates/saved/src/reconciler/mod.rs`. That takes the choice for a climb, which needs an entry in the log. A call chooses its rung by `first_rung` before it is parked.
+
+## Fix
+
+Without a leader, a member chooses the first rung of a ladder that it has just fired, as it does for a call that it parks. Later climbs still need the log, or the deadline.
+
+## Cost
+
+Such a ladder that is still on its lowest rung chooses once more if its member restarts.
