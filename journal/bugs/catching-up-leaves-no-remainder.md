@@ -1,15 +1,11 @@
 # catching-up-leaves-no-remainder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of saved records
 - **Cases:** `conflict_read_while_catching_up_leaves_no_remainder`, `conflict_read_after_long_downtime_loses_the_remainder`
-- **Tests:** none
-
-## Known issue
-
-Valid members are lost if a conflict confirms while the node is down.
+- **Tests:** `a_conflict_that_is_read_while_catching_up_leaves_a_remainder`, `a_group_logs_the_remainder_before_it_buries_the_record`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ Valid members are lost if a conflict confirms while the node is down.
 
 ## Cause
 
-`schedule.rs:222` judges a woken record while the node is not ready. `settle` takes it off the work queue (`reconciler/mod.rs:428`). `save_survivors` does nothing while the node is not ready (`survivors.rs:25`). Nothing makes the record due again. `bury` (`schedule.rs:238`) ends it without judging it. Lines are those of 5c6418f6.
+A node that is not ready notes a conflict, which takes the record off the work queue, but it saves no remainder. Nothing put the record back, and burial ended it without judging it.
+
+## Fix
+
+No conflicted record ends before its survivors are saved. A record that is judged while the node is not ready stays due. Burial no longer ends a conflicted record itself: it has the record reconciled, which saves the survivors and then ends it. In a group it also waits until they are in the log.
+
+## Cost
+
+One more reconciliation for each conflicted record. This was not measured.

@@ -1,15 +1,11 @@
 # childs-record-offers-a-beaten-payment
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of saved records
 - **Cases:** `beaten_payment_is_offered_by_its_childs_record`
-- **Tests:** none
-
-## Known issue
-
-A replaced payment is broadcast again.
+- **Tests:** `a_child_that_was_saved_apart_offers_no_beaten_parent`, `beaten_payment_is_offered_by_its_childs_record`
 
 ## How it showed
 
@@ -18,4 +14,14 @@ A replaced payment is broadcast again.
 
 ## Cause
 
-Only the remainders of the superseded record note what is beaten (`remainder.rs:31`). A record that has A as an ancestor is not told. Lines are those of 5c6418f6.
+Only the remainders of the superseded record noted what was beaten. A record that had the payment as an ancestor was not told.
+
+## Fix
+
+Before a record offers an ancestor, its reconciliation asks whether a later bump has beaten that. If so it notes it on disk, and waits as a remainder does. A child that is saved after the bump, because the payment came back, still offers it: that wallet has chosen the payment again.
+
+Rewriting the descendants' records as part of the bump was considered and not built. It would miss a child that is imported later, and would make a bump's entry as large as all of them.
+
+## Cost
+
+A few lookups in the index for each unpooled ancestor of a record that is reconciled, while the node has any ended record. This was not measured.

@@ -1,15 +1,11 @@
 # group-refuses-what-its-test-allows
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of connectors
 - **Cases:** `a_group_tests_a_cheaper_rival_of_a_waiting_record_as_it_judges_it`
-- **Tests:** none
-
-## Known issue
-
-The dry run and the submission differ, and there is no quote.
+- **Tests:** `a_rival_of_a_kept_out_record_gets_the_verdict_of_a_pool_with_room`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ The dry run and the submission differ, and there is no quote.
 
 ## Cause
 
-`handle_test` never calls `offer_rivals` (`crates/saved/src/calls/mod.rs:155`). That refusal is made without a quote (`calls/unpooled.rs:71`). Lines are those of 5c6418f6.
+Only a submission was compared with the saved records that the pool lacked, only in a group, and by a rule of its own that had no quote.
+
+## Fix
+
+Tests and submissions share [one function](waiting-record-is-replaced-for-nothing.md), on a lone node and in a group.
+
+## Cost
+
+See that page.

@@ -1,15 +1,11 @@
 # old-transactions-fill-the-strangers-quota
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** the independent test of connectors
 - **Cases:** `confirmed_transactions_sent_again_do_not_shut_out_a_justice`
-- **Tests:** none
-
-## Known issue
-
-With no coins, in 50 s. Every justice then gets `storage-failed`.
+- **Tests:** `a_strangers_call_with_nothing_new_saves_nothing`, `bytes_that_no_fee_pays_for_shut_out_no_broadcast`, `a_rescue_does_not_rest_on_a_record_that_has_anothers_child`
 
 ## How it showed
 
@@ -19,4 +15,14 @@ With no coins, in 50 s. Every justice then gets `storage-failed`.
 
 ## Cause
 
-A package with nothing new is accepted, and saved as a whole new record if its list of members is new (`crates/saved/src/calls/draft.rs:144`). Confirmed records count against the quota for 144 blocks (`calls/quota.rs:65`). Nothing ties a stranger's bytes on disk to a fee. Lines are those of 5c6418f6.
+A package with nothing new was saved as a new record whenever its list of members was new. Nothing tied a stranger's bytes on disk to a fee.
+
+## Fix
+
+A stranger's call saves nothing if each member has confirmed, or is in a stranger's open record. A package with one childless transaction is still saved if only larger packages have it, so that a rescue need not travel with what somebody else has added.
+
+That alone is not enough: other people's pooled transactions, and a large parent under a small child, also make records large for nothing. So the last quarter of the quota is only for records that pay a sat for every four bytes that they add, beyond the fees of what they replace. [Settled records](strangers-shut-out-an-electrum-broadcast.md) no longer count at all.
+
+## Cost
+
+A stranger's package that had wholly confirmed before the call has no status, and no record for a reorganization to reopen. An attacker who really offers the minimum feerate on a quarter of the quota, 0.67 coins by default, can still fill it until blocks take those transactions.

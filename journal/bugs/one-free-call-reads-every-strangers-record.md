@@ -1,15 +1,11 @@
 # one-free-call-reads-every-strangers-record
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security, crash or hang
 - **Found by:** the independent test of connectors
 - **Cases:** `confirmed_transactions_sent_again_do_not_stall_the_node`
-- **Tests:** none
-
-## Known issue
-
-One small call holds the main loop for 1.5 s.
+- **Tests:** `a_call_reads_no_record_that_only_shares_its_parent`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ One small call holds the main loop for 1.5 s.
 
 ## Cause
 
-`find_rivals` reads and hashes, on the main loop, every wanted record that spends one of the call's coins (`crates/saved/src/calls/survey.rs:123` to `128`). That includes records which hold the very same transaction, and so are no rivals. Nothing bounds their number or bytes. A stack of the running node showed that line. Lines are those of 5c6418f6.
+To find the records that it supersedes, a call read every wanted record that spends one of its coins. That included the records which hold the very same transaction, and so are no rivals. The search for saved parents likewise read every open record that had a confirmed parent.
+
+## Fix
+
+The index already knows which records have a transaction, so those are skipped unread, as are the other role's. No record is read for a parent that is confirmed or pooled. Each search of a stranger's call for rivals or holders reads at most 256 records or 4 MiB, the open and latest first. [A call with nothing new](old-transactions-fill-the-strangers-quota.md) no longer makes the crowd.
+
+## Cost
+
+A stranger's bump that beats more records than that leaves the rest saved.

@@ -1,15 +1,11 @@
 # parked-remainder-outlives-its-abandonment
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent check of a record against the promises
 - **Cases:** `abandoning_just_after_a_conflict_ends_the_remainder_in_a_group`, `a_member_that_was_away_revives_no_part_of_an_abandoned_package`, `lagging_member_revives_no_part_of_an_abandoned_package`
-- **Tests:** none
-
-## Known issue
-
-An abandoned payment is broadcast for good, in plain use.
+- **Tests:** `a_remainder_is_not_adopted_once_its_abandoned_record_is_forgotten`, `a_parked_remainder_ends_with_its_record_in_any_order`, `a_group_logs_the_remainder_before_it_buries_the_record`
 
 ## How it showed
 
@@ -20,4 +16,14 @@ An abandoned payment is broadcast for good, in plain use.
 
 ## Cause
 
-Each member parks its own remainder, for the leader to adopt later (`crates/saved/src/survivors.rs:35`). An abandonment ends only the remainders that are committed (`crates/saved/src/calls/survey.rs:161`). The adoption looks only for abandonments of the remainder's own txids (`survey.rs:55`), and C is not one of them. It never asks whether the whole record has ended. Lines are those of 5c6418f6.
+Each member parks its own remainder, for the leader to adopt. An abandonment ended only the remainders that were in the log. The adoption looked only for abandonments of the remainder's own txids, and C is not one of them.
+
+## Fix
+
+A remainder names its record. The leader adopts it only while that record is wanted in the log, and judges the adoption and any ending of the record in turn. A member drops a parked remainder when it applies the abandonment, or finds the record gone.
+
+Looking only for an abandoned record would not do: after 144 blocks that has been forgotten, and a member may be away for longer. So a group buries no record while a remainder of it is parked, and a missing record means one that a call has ended.
+
+## Cost
+
+Ten more bytes in each such remainder, which earlier releases cannot read. The remainders of one record are logged one after another.

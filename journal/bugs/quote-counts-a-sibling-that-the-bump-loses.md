@@ -1,15 +1,11 @@
 # quote-counts-a-sibling-that-the-bump-loses
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent check of a record against the promises
 - **Cases:** `the_quote_of_an_evicted_package_with_a_sibling_is_exact`
-- **Tests:** none
-
-## Known issue
-
-A wallet pays the quote, and is refused.
+- **Tests:** `a_bump_of_one_kept_out_child_keeps_the_help_of_the_other`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ A wallet pays the quote, and is refused.
 
 ## Cause
 
-The quote counts C2's fee. For the bump, `paying_siblings` also brings in the old C1, which the bump double-spends (`crates/saved/src/siblings.rs:42`). So the try with siblings fails as a conflict, and only the try without them counts (`crates/pool/src/admission/going_price.rs:72`). Lines are those of 5c6418f6.
+The quote counted C2's fee. For the bump, the node also brought in the old C1 as a sibling, although the bump double-spends it. So the try with siblings failed as a conflict, and only the try without them counted.
+
+## Fix
+
+Siblings that conflict with the package or with a later sibling are left out, with their descendants. That holds for packages, ladders and statuses.
+
+## Cost
+
+None is known.

@@ -1,15 +1,11 @@
 # repeat-hides-a-remainder-from-its-abandonment
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of saved records
 - **Cases:** `repeat_hides_a_remainder_from_its_abandonment`
-- **Tests:** none
-
-## Known issue
-
-An abandoned parent is still offered.
+- **Tests:** `a_repeat_hides_no_remainder_from_an_abandonment`, `repeat_hides_a_remainder_from_its_abandonment`
 
 ## How it showed
 
@@ -18,4 +14,12 @@ An abandoned parent is still offered.
 
 ## Cause
 
-`remainders_of` knows a remainder by an equal stamp (`calls/relations.rs:76`). The repeat raised only the record's stamp. Lines are those of 5c6418f6.
+A remainder was known only by having its record's stamp, and the repeat raised the record's.
+
+## Fix
+
+A remainder [names its record](parked-remainder-outlives-its-abandonment.md), and one function says whose remainder a record is.
+
+## Cost
+
+A remainder that an earlier release saved names no record, and is still known only by its stamp.

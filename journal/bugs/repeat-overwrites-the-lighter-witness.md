@@ -1,15 +1,11 @@
 # repeat-overwrites-the-lighter-witness
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of validity and policy
 - **Cases:** `a_repeat_with_a_heavier_witness_keeps_the_lighter`, `a_repeat_of_the_same_bytes_keeps_them_while_a_twin_is_confirmed`
-- **Tests:** none
-
-## Known issue
-
-A repeat puts a rival's heavy twin in place of the saved bytes.
+- **Tests:** `an_import_keeps_the_lighter_witness_whoever_has_it`, `a_repeat_keeps_the_lighter_witness_in_either_order`, `a_repeat_keeps_its_witness_while_a_twin_is_confirmed`, `a_bump_keeps_the_lighter_witness_of_the_parent_that_it_takes_over`, `a_repeat_with_a_heavier_witness_keeps_the_lighter`, `a_repeat_of_the_same_bytes_keeps_them_while_a_twin_is_confirmed`
 
 ## How it showed
 
@@ -20,4 +16,12 @@ A repeat puts a rival's heavy twin in place of the saved bytes.
 
 ## Cause
 
-`good_witness` chooses among the submitted, the pooled and the confirmed witness, and never looks at the saved one (`crates/saved/src/calls/draft.rs:427`). The repeat's record then takes the place of the old. A relay keeps the heavier twin in its own pool, so the record was its only copy of the lighter. All strangers share one record. Lines are those of 5c6418f6.
+A call chose among the submitted, the pooled and the confirmed witness, and never looked at the saved one. Its record then took the place of the old. A repeated ladder made the opposite mistake: it kept the saved witness even if the new one was lighter.
+
+## Fix
+
+A record that takes a transaction over from another keeps the lighter witness, if that is known to be valid. That holds for a repeated package, for a repeated ladder, for an import, and for a bump that carries on the parent of the record which it ends.
+
+## Cost
+
+One comparison of weights for each transaction of a repeat or a bump. This was not measured.

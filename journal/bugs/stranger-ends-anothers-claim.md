@@ -1,15 +1,11 @@
 # stranger-ends-anothers-claim
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, security
 - **Found by:** the independent test of connectors
 - **Cases:** `a_client_of_the_same_server_cannot_end_a_claim_with_an_added_coin`
-- **Tests:** none
-
-## Known issue
-
-A channel's partner ends the victim's record, and can then cycle it out.
+- **Tests:** `naming_a_parent_hides_no_added_coin`, `a_client_of_the_same_server_cannot_end_a_claim_with_an_added_coin`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ A channel's partner ends the victim's record, and can then cycle it out.
 
 ## Cause
 
-`is_outside` (`crates/saved/src/supersede.rs:191`, used at line 110) takes the outputs of every member for the package's own. That includes a member which has confirmed, or from which the earlier record descends. So naming the commitment hides the added coin. Lines are those of 5c6418f6.
+A bump that adds a coin must not end a record, since it can be cycled out through that coin. But the rule took the outputs of every member for the bump's own, even those of a parent that the record shares. So naming the commitment hid the added coin. The one-node model had the same mistake.
+
+## Fix
+
+Only the outputs of the bump's new transactions are its own. The rule is in one place, so this also covers a wallet's bump or ladder, an unconfirmed parent, and a funder who names the funding transaction.
+
+## Cost
+
+A bump that sweeps another output of the parent now leaves the older record `waiting`, as a bump with a new fee coin always did.
