@@ -3,8 +3,10 @@
 use std::ops::Range;
 
 use ferro_chain::{BlockHash, ChainView, Tx};
-use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Bid, BidAccepted, MemberOutcome, Options, Pool, Reason, Refusal};
+use ferro_linearize::{FeeRate, TxSet};
+use ferro_pool::{
+    Accepted, Bid, BidAccepted, Member, MemberOutcome, Options, Pool, Reason, Refusal,
+};
 use ferro_wire::Clock;
 
 use super::ladder::base::Heights;
@@ -53,11 +55,14 @@ pub(super) struct ClientPackage {
     pub(super) is_lone: bool,
     /// Whether it is a ladder's, and so goes by the [`rung_price`](Context::rung_price).
     pub(super) is_rung: bool,
+    /// Whether it is a rung that is saved although it does not outbid the node's other ladders.
+    pub(super) is_behind: bool,
 }
 
 impl ClientPackage {
     pub(super) fn new(txs: Vec<Tx>, ancestors: Vec<Tx>, max_feerate: Option<FeeRate>) -> Self {
-        Self { txs, ancestors, max_feerate, is_verified: false, is_lone: false, is_rung: false }
+        let [is_verified, is_lone, is_rung, is_behind] = [false; 4];
+        Self { txs, ancestors, max_feerate, is_verified, is_lone, is_rung, is_behind }
     }
 
     /// Whether the client is to be told that the call failed, although the pool has no objection.
@@ -77,7 +82,8 @@ impl Context<'_> {
         client_package: &ClientPackage,
     ) -> Result<BidAccepted, Refusal> {
         let (bid, options) = self.terms_of(client_package);
-        self.pool.test_bid(bid, self.chain, options)
+        let verdict = self.pool.test_bid(bid, self.chain, options);
+        verdict.or_else(|refusal| self.let_wait(client_package, refusal))
     }
 
     /// The same, and admits it if the pool has room.
@@ -86,7 +92,8 @@ impl Context<'_> {
         client_package: &ClientPackage,
     ) -> Result<BidAccepted, Refusal> {
         let (bid, options) = self.terms_of(client_package);
-        self.pool.submit_bid(bid, self.chain, options)
+        let verdict = self.pool.submit_bid(bid, self.chain, options);
+        verdict.or_else(|refusal| self.let_wait(client_package, refusal))
     }
 
     /// Whether the pool, or the builders at `price`, would take saved transactions, with siblings if they need
@@ -132,6 +139,33 @@ impl Context<'_> {
     /// not raise a ladder by ruling out its rung.
     pub(super) fn rung_price(&self) -> FeeRate {
         self.saving_price.lower(self.going_price)
+    }
+
+    /// Accepts a refused package as kept out, if it is to wait behind another ladder.
+    fn let_wait(&self, package: &ClientPackage, refusal: Refusal) -> Result<BidAccepted, Refusal> {
+        if !package.is_behind || !refusal.reason.is_fee() {
+            return Err(refusal);
+        }
+        let fees_sat =
+            self.pool.fees_sat(&[&*package.txs, &package.ancestors].concat(), self.chain)?;
+        let standing = |tx: &Tx| match self.pool.twin_of(tx) {
+            Some(twin) if twin == tx => MemberOutcome::Pooled,
+            Some(twin) => MemberOutcome::OtherWtxid(twin.wtxid()),
+            None if self.chain.confirmed_height(&tx.txid()).is_some() => MemberOutcome::Confirmed,
+            None => MemberOutcome::Added,
+        };
+        let is_new = |at: &usize| standing(&package.txs[*at]) == MemberOutcome::Added;
+        let new: TxSet = (0..package.txs.len()).filter(is_new).collect();
+        let member = |(at, tx): (usize, &Tx)| Member {
+            standing: standing(tx),
+            fee_sat: fees_sat[at],
+            vsize: tx.vsize(),
+            chunk_feerate: refusal.feerate.filter(|_| new.contains(at)),
+            chunk_mates: if new.contains(at) { new } else { TxSet::EMPTY },
+        };
+        let members = package.txs.iter().enumerate().map(member).collect();
+        let accepted = Accepted { members, replaced: Vec::new(), replacement: None };
+        Ok(BidAccepted { accepted, kept_out: Some(refusal) })
     }
 
     fn second_way(&self, price: FeeRate) -> Option<FeeRate> {

@@ -4,12 +4,14 @@
 //! and the change comes back to every member as an entry.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
 
 use super::catalog::{Entry, State};
 use super::context::Context;
 use super::disk::format::Serial;
+use super::record::Record;
 use super::record::{PackageId, Timestamp};
 use super::restraint::Withheld;
 
@@ -30,6 +32,8 @@ pub(super) struct LogRequests {
     /// The records that this member has proposed, and knows that no client was told are saved.
     unacknowledged: BTreeSet<(Timestamp, PackageId)>,
     pub(super) withheld: Withheld,
+    /// The ladders that those entries save. Their rungs are in the pool already.
+    pub(super) ladders: Vec<Arc<Record>>,
     /// Those that a reorganization has undone. A member that was away never sees their blocks.
     ancestors: BTreeMap<Txid, Tx>,
     ancestor_bytes: usize,

@@ -132,7 +132,7 @@ pub(super) fn builders_answered(
     reconciler.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));
     if let Some(mut climb) = reconciler.ladders.get(slot) {
         let least = climb.least();
-        climb.heed_builders(&record, receipts, builder_count, cx);
+        climb.heed_builders(&record, (receipts, builder_count), reconciler.fellows(), cx);
         reconciler.set_climb(slot, climb, None, cx.chain);
         // The reconciliation also puts it back among those that a higher price wakes.
         if climb.least() > least {

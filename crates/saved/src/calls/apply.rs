@@ -33,7 +33,7 @@ pub(super) fn revise_record_state(
         progress: progress_before(draft.repeated(reconciler), reconciler),
         ..draft.record_state
     };
-    first_rung(&draft.body.record, &mut record_state, (ladder, *least), ancestors, cx);
+    first_rung(&draft.body.record, &mut record_state, (ladder, *least), ancestors, reconciler, cx);
     // The rest comes with the builders' answers, and can follow in the background.
     let place =
         |RecordState { progress: it, .. }: RecordState| (it.shown, it.least, it.counted_height);
@@ -76,7 +76,7 @@ pub(super) fn admit(
         Then::Climb(ladder, ancestors, least) => {
             record_state.progress = progress_before(repeated, reconciler);
             let (rung, client_package) =
-                first_rung(&body.record, record_state, (ladder, *least), ancestors, cx);
+                first_rung(&body.record, record_state, (ladder, *least), ancestors, reconciler, cx);
             let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
             let verdict = cx.submit_package(&client_package).map_err(|refusal| reply(Err(refusal)));
             Ok(reply(Ok(verdict?.accepted)))

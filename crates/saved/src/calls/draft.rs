@@ -21,7 +21,7 @@ use crate::chain_status::{ChainStatus, Outlook, RungOutlook};
 use crate::context::{ClientPackage, Context, worst_chunk};
 use crate::disk::format::{Body, EncodedTxs, RecordState};
 use crate::disk::progress::Progress;
-use crate::ladder::choice::choose;
+use crate::ladder::choice::{Contender, review};
 use crate::ladder::climb::Climb;
 use crate::ladder::vetting::{BadLadder, vet, vet_confirmed};
 use crate::limits;
@@ -206,7 +206,8 @@ impl PendingRecord {
         }
         let mut record_state =
             old.map(|(old, _)| reconciler.record_state(old, cx.chain)).unwrap_or_default();
-        let picked = first_rung(&record, &mut record_state, (&ladder, 0), &ancestors, cx);
+        let picked =
+            first_rung(&record, &mut record_state, (&ladder, 0), &ancestors, reconciler, cx);
         let least = least_rung(picked, (&ladder, &ancestors), reconciler, cx)?;
         // Last, so that a gateway does not try again a call that is refused in any case.
         let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
@@ -306,21 +307,34 @@ pub(super) fn first_rung(
     record_state: &mut RecordState,
     (ladder, least): (&LadderSubmission, usize),
     ancestors: &[Tx],
+    reconciler: &Reconciler,
     cx: &mut Context<'_>,
 ) -> (usize, ClientPackage) {
     let mut climb = Climb::new(record, record_state.progress).expect("it is a ladder");
     let outlook = Outlook::of(record, cx.pool, cx.chain);
-    let mut rung = record.rung_count() - 1;
+    let (mut rung, mut is_behind) = (record.rung_count() - 1, false);
     match outlook.chain_status() {
-        ChainStatus::Confirmed { rung: confirmed, .. } => rung = confirmed,
+        ChainStatus::Confirmed { rung: confirmed, .. } => {
+            climb.settle(Some(confirmed));
+            (rung, record_state.progress) = (confirmed, climb.progress);
+        }
         ChainStatus::Conflicted => {}
         ChainStatus::Open => {
-            climb.catch_up(record, cx);
             let siblings = ancestors.iter().filter(|tx| record.find(&tx.txid()).is_none());
-            let choice = choose(record, &outlook, &climb, &Vec::from_iter(siblings.cloned()), cx);
-            if choice.is_acceptable {
-                rung = choice.rung.max(least);
-                climb.show(rung, cx);
+            let repeated = reconciler.records.repeat_of(record).ok().flatten();
+            let contender = Contender {
+                record,
+                outlook: &outlook,
+                siblings: &Vec::from_iter(siblings.cloned()),
+                fellows: reconciler.fellows(),
+                is_first_call: repeated
+                    .is_none_or(|old| reconciler.records.catalog[old.0].is_idle()),
+            };
+            let mut choice = review(&contender, &mut climb, cx);
+            if choice.is_acceptable || choice.is_behind() {
+                choice.rung = choice.rung.max(least);
+                (rung, is_behind) = (choice.rung, choice.is_behind());
+                climb.show(&choice, cx);
                 record_state.progress = climb.progress;
             }
         }
@@ -328,7 +342,11 @@ pub(super) fn first_rung(
     let client_package = rung_package(ladder, rung, ancestors);
     (
         rung,
-        ClientPackage { is_verified: has_verified(record, &client_package.txs), ..client_package },
+        ClientPackage {
+            is_verified: has_verified(record, &client_package.txs),
+            is_behind,
+            ..client_package
+        },
     )
 }
 

@@ -3,64 +3,119 @@
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Blockers;
+use ferro_pool::{Reason, Refusal};
 use ferro_relay::connected_parts;
 
 use super::Alarm;
 use super::climb::Climb;
+use super::fellows::{Ahead, Fellows, double_spends};
+use crate::ancestors::pooled_tx;
 use crate::chain_status::Outlook;
 use crate::context::{Context, worst_chunk};
 use crate::record::Record;
 use crate::siblings::joined_to;
+
+/// An open ladder, with the saved records that bear on its rung.
+pub(crate) struct Contender<'a> {
+    pub record: &'a Record,
+    pub outlook: &'a Outlook,
+    /// These may help to pay for a rung.
+    pub siblings: &'a [Tx],
+    pub fellows: Fellows<'a>,
+    /// Whether its wallet submits it for the first time, and so means to replace what it double-spends.
+    pub is_first_call: bool,
+}
 
 /// The rung to show, and why.
 #[derive(Debug)]
 pub(crate) struct Choice {
     pub rung: usize,
     pub is_acceptable: bool,
+    pub hindrance: Option<Hindrance>,
     /// The move of the market that could change the choice.
     pub alarm: Option<Alarm>,
     /// What keeps out the rungs that would be chosen instead.
     pub blockers: Blockers,
 }
 
+/// What keeps a ladder out of the next block, and is no reason to pay more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hindrance {
+    /// A lock, a missing parent, or another rule that no fee meets.
+    Rule,
+    /// A rival that no rung outbids has replaced a parent.
+    ParentReplaced,
+    /// Other ladders of this node.
+    Behind(Ahead),
+}
+
+impl Choice {
+    pub fn is_behind(&self) -> bool {
+        matches!(self.hindrance, Some(Hindrance::Behind(_)))
+    }
+}
+
+/// Brings `climb` up to date with the blocks, the deadline and the pool, and picks the rung to show.
+pub(crate) fn review(ladder: &Contender<'_>, climb: &mut Climb, cx: &mut Context<'_>) -> Choice {
+    let before = *climb;
+    climb.catch_up(ladder.record, cx);
+    let mut choice = choose(ladder, climb, cx);
+    // What hinders it may have come before the new blocks: with a reorganization, or while the node was down.
+    if climb.least() > before.least() && climb.is_spared(choice.hindrance, cx) {
+        *climb = before;
+        climb.stop_counting();
+        climb.catch_up(ladder.record, cx);
+        choice = choose(ladder, climb, cx);
+    }
+    climb.waits_on = choice.is_behind().then_some(choice.rung as u8);
+    choice
+}
+
 /// Of an open ladder's rungs from its least up, the cheapest acceptable one that makes the next block.
 /// Failing that, the dearest acceptable one, even below that. Failing that too, the one that would
-/// be tried first: the builders' pools may take what this one does not. The `siblings` may help to pay for a rung.
-pub(crate) fn choose(
-    record: &Record,
-    outlook: &Outlook,
-    climb: &Climb,
-    siblings: &[Tx],
-    cx: &mut Context<'_>,
-) -> Choice {
+/// be tried first: the builders' pools may take what this one does not. It never goes past a rung
+/// that only its [`Fellows`] keep out of the next block.
+fn choose(ladder: &Contender<'_>, climb: &Climb, cx: &mut Context<'_>) -> Choice {
+    let outlook = ladder.outlook;
     let open = (0..outlook.rungs.len()).filter(|rung| outlook.rungs[*rung].is_open());
     let (below, above): (Vec<usize>, Vec<usize>) = open.partition(|rung| *rung < climb.least());
     let txs = |rung: usize| &outlook.rungs[rung].unconfirmed;
     let (mut blockers, mut acceptable) = (Blockers::default(), None);
+    let (mut behind, mut is_outbid) = (None, false);
     for &rung in &above {
-        let Some(feerate) =
-            feerate_if_accepted((txs(rung), siblings), record.is_verified, &mut blockers, cx)
-        else {
-            continue;
+        let feerate = match ladder.feerate_if_accepted(rung, &mut blockers, cx) {
+            Ok(Some(feerate)) => feerate,
+            Ok(None) => continue,
+            Err(refusal) => {
+                is_outbid |=
+                    refusal.reason.is_fee() || refusal.reason == Reason::TooManyReplacements;
+                behind = ladder.waits_for(&refusal, cx).map(|ahead| (rung, ahead));
+                if behind.is_some() { break } else { continue }
+            }
         };
         let is_steady = cx.is_builder && climb.is_steady_on(rung, cx.clock.now);
         if is_steady || makes_next_block(txs(rung), feerate, cx) {
             // A top rung has nowhere to climb, but one that is not pooled is acceptable only at this price.
             let is_final = rung + 1 == outlook.rungs.len() && cx.is_pooled(txs(rung));
             let alarm = (!is_final).then(|| Alarm::RisesTo(feerate.into()));
-            return Choice { rung, is_acceptable: true, alarm, blockers: Blockers::default() };
+            let blockers = Blockers::default();
+            return Choice { rung, is_acceptable: true, hindrance: None, alarm, blockers };
         }
         acceptable = Some((rung, feerate));
     }
-    let mut try_rung = |rung: &usize| {
-        Some((
-            *rung,
-            feerate_if_accepted((txs(*rung), siblings), record.is_verified, &mut blockers, cx)?,
-        ))
-    };
+    let mut try_rung =
+        |rung: &usize| Some((*rung, ladder.feerate_if_accepted(*rung, &mut blockers, cx).ok()??));
     let acceptable = acceptable.or_else(|| below.iter().rev().find_map(&mut try_rung));
-    let first_tried = above.first().or(below.last()).copied();
-    let rung = acceptable.map(|choice| choice.0).or(first_tried).expect("some rung is open");
+    let refused = behind.map(|(rung, _)| rung).or(above.first().or(below.last()).copied());
+    let rung = acceptable.map(|choice| choice.0).or(refused).expect("some rung is open");
+    let hindrance = match behind {
+        Some((_, ahead)) => Some(Hindrance::Behind(ahead)),
+        None if acceptable.is_some() => None,
+        None if is_outbid => {
+            ladder.has_replaced_parent(rung, cx).then_some(Hindrance::ParentReplaced)
+        }
+        None => Some(Hindrance::Rule),
+    };
     // After a reorganization a relay saves below the going price for a while, and blocks end that.
     blockers.next_block |= acceptable.is_some() && cx.rung_price() != cx.going_price;
     // A rung that a relay's floor refuses is acceptable for just as long as the builders ask no more.
@@ -73,7 +128,8 @@ pub(crate) fn choose(
         }
         _ => blockers.room.map(|room| Alarm::FallsTo(room.feerate().into())),
     };
-    Choice { rung, is_acceptable: acceptable.is_some(), alarm, blockers }
+    let alarm = behind.map(|(_, ahead)| Alarm::RisesTo(ahead.priority)).or(alarm);
+    Choice { rung, is_acceptable: acceptable.is_some(), hindrance, alarm, blockers }
 }
 
 /// A rung that pays more than this makes the next block.
@@ -90,23 +146,38 @@ fn makes_next_block(txs: &[Tx], feerate: FeeRate, cx: &mut Context<'_>) -> bool 
     connected_parts(txs).iter().all(|part| cx.pool.would_make_next_block(part, cx.chain))
 }
 
-/// The worst chunk that a rung would have, if this pool or the builders would take it.
-fn feerate_if_accepted(
-    (txs, siblings): (&[Tx], &[Tx]),
-    is_verified: bool,
-    blockers: &mut Blockers,
-    cx: &mut Context<'_>,
-) -> Option<FeeRate> {
-    let mut feerates = Vec::new();
-    for part in connected_parts(txs) {
-        match cx.dry_run((&part, &joined_to(&part, siblings)), is_verified, cx.rung_price(), false)
-        {
-            Ok(verdict) => feerates.extend(worst_chunk(&verdict.accepted)),
-            Err(refusal) => {
-                blockers.add_refusal(&part, &refusal, cx.pool);
-                return None;
-            }
+impl Contender<'_> {
+    /// The worst chunk that a rung would have, if this pool or the builders would take it.
+    fn feerate_if_accepted(
+        &self,
+        rung: usize,
+        blockers: &mut Blockers,
+        cx: &mut Context<'_>,
+    ) -> Result<Option<FeeRate>, Refusal> {
+        let mut feerates = Vec::new();
+        for part in connected_parts(&self.outlook.rungs[rung].unconfirmed) {
+            let siblings = joined_to(&part, self.siblings);
+            let verdict = cx
+                .dry_run((&part, &siblings), self.record.is_verified, cx.rung_price(), false)
+                .inspect_err(|refusal| blockers.add_refusal(&part, refusal, cx.pool))?;
+            feerates.extend(worst_chunk(&verdict.accepted));
         }
+        Ok(feerates.into_iter().min_by(|a, b| a.cmp_rate(*b)))
     }
-    feerates.into_iter().min_by(|a, b| a.cmp_rate(*b))
+
+    /// The ladders to wait for on a rung with this refusal. That rung must pay for the next block too.
+    fn waits_for(&self, refusal: &Refusal, cx: &Context<'_>) -> Option<Ahead> {
+        let own = refusal.feerate.filter(|own| own.cmp_rate(safe_price(cx)).is_ge())?;
+        let ahead = self.fellows.ahead_of(self.record, refusal, cx)?;
+        let mut conflicts = refusal.conflicts.iter().filter_map(|txid| pooled_tx(cx.pool, txid));
+        let is_bump = self.is_first_call && conflicts.any(|tx| double_spends(self.record, &tx));
+        (!is_bump).then(|| Ahead { priority: ahead.priority.min(own.into()), ..ahead })
+    }
+
+    fn has_replaced_parent(&self, rung: usize, cx: &Context<'_>) -> bool {
+        let child = self.record.rungs()[rung].child.txid();
+        let txs = self.outlook.rungs[rung].unconfirmed.iter();
+        let out = txs.filter(|tx| tx.txid() != child && !cx.pool.contains(&tx.txid()));
+        out.flat_map(Tx::outpoints).any(|coin| cx.pool.spender(&coin).is_some())
+    }
 }

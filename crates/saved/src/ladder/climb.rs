@@ -12,6 +12,8 @@ use ferro_relay::heartbeats::Round;
 use ferro_wire::Moment;
 
 use super::base::Base;
+use super::choice::{Choice, Hindrance};
+use super::fellows::Fellows;
 use crate::context::Context;
 use crate::disk::progress::Progress;
 use crate::record::Record;
@@ -32,13 +34,30 @@ pub(crate) struct Climb {
     steady_until: Moment,
     /// [`Base::since`] of its rung and of the one that it has left, from its first reconciliation on.
     since: Option<[Round; 2]>,
+    /// The rung on which it waits behind another ladder, if it does.
+    pub(super) waits_on: Option<u8>,
+    /// Whether at least as many builders held it as refused it, at their last news.
+    is_held: Option<bool>,
+    /// The tip at which most of them said that they hold another ladder in its place.
+    behind_at_height: Option<u32>,
 }
 
 impl Climb {
     /// `None` if the record is not a ladder.
     pub fn new(record: &Record, progress: Progress) -> Option<Self> {
         let (deadline_height, top) = (record.deadline_height()?, record.rung_count() as u8 - 1);
-        Some(Self { progress, deadline_height, top, steady_until: Moment::START, since: None })
+        let (since, waits_on, is_held, behind_at_height) = Default::default();
+        let steady_until = Moment::START;
+        Some(Self {
+            progress,
+            deadline_height,
+            top,
+            steady_until,
+            since,
+            waits_on,
+            is_held,
+            behind_at_height,
+        })
     }
 
     pub fn shown(&self) -> usize {
@@ -80,7 +99,7 @@ impl Climb {
     }
 
     /// Takes account of the blocks since the last reconciliation, the deadline, and its own rungs in the pool.
-    pub fn catch_up(&mut self, record: &Record, cx: &Context<'_>) {
+    pub(super) fn catch_up(&mut self, record: &Record, cx: &Context<'_>) {
         self.count(cx);
         if cx.reached_height().saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
             self.raise(self.top);
@@ -90,15 +109,35 @@ impl Climb {
         }
     }
 
-    /// Shows this rung from now on.
-    pub fn show(&mut self, rung: usize, cx: &Context<'_>) {
-        self.progress.shown = rung as u8;
-        self.outbid(rung as u8, cx);
+    /// Shows the chosen rung from now on.
+    pub fn show(&mut self, choice: &Choice, cx: &Context<'_>) {
+        self.progress.shown = choice.rung as u8;
+        self.outbid(choice.rung as u8, cx);
+        if self.is_spared(choice.hindrance, cx) {
+            self.stop_counting();
+        }
         // On the top rung there is no need to count the blocks that pass it over, which saves
         // writing a record state for each.
         if self.is_on_top() {
             self.settle(None);
         }
+    }
+
+    /// Whether no block could hold its rung for now, so that none passes it over.
+    pub(super) fn is_spared(&self, hindrance: Option<Hindrance>, cx: &Context<'_>) -> bool {
+        match hindrance {
+            Some(Hindrance::Rule) => true,
+            // The rival may be in this pool alone.
+            Some(Hindrance::ParentReplaced) => !self.is_held.unwrap_or(!cx.is_builder),
+            Some(Hindrance::Behind(ahead)) => ahead.can_climb,
+            None => self.behind_at_height == Some(cx.tip_height()),
+        }
+    }
+
+    /// The blocks until the next count cost nothing, even after a restart.
+    pub fn stop_counting(&mut self) {
+        self.progress = Progress { counted_height: None, base: 0, left: None, ..self.progress };
+        self.since = None;
     }
 
     /// The chain has settled the ladder, so blocks no longer pass it over.
@@ -129,8 +168,8 @@ impl Climb {
     pub fn heed_builders(
         &mut self,
         record: &Record,
-        receipts: &Receipts,
-        builder_count: usize,
+        (receipts, builder_count): (&Receipts, usize),
+        fellows: Fellows<'_>,
         cx: &Context<'_>,
     ) {
         let (rungs, shown) = (record.rungs(), self.shown());
@@ -141,17 +180,25 @@ impl Climb {
             let needed_sat = fees_sat[shown]?.saturating_add(refusal.shortfall_sat.unwrap_or(1));
             fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|fee_sat| fee_sat >= needed_sat))
         };
+        let mut behind = 0;
         // A builder that names a higher rung asks for that one. It proves nothing: a txid covers no
         // signature, and can be guessed.
-        let request = |refusal: &Refusal| match rungs
+        let mut request = |refusal: &Refusal| match rungs
             .iter()
             .rposition(|rung| refusal.conflicts.contains(&rung.child.txid()))
         {
             Some(own) if own > shown => Some((own as u8, true)),
+            _ if fellows.ahead_of(record, refusal, cx).is_some() => {
+                behind += 1;
+                None
+            }
             _ => Some((rung_to_pay(refusal)? as u8, false)),
         };
         let refusals = receipts.refusing.iter().filter(|(_, refusal)| refusal.reason.is_fee());
         let mut asked: Vec<_> = refusals.filter_map(|(_, refusal)| request(refusal)).collect();
+        self.is_held = Some(receipts.holding >= receipts.refusing.len());
+        self.behind_at_height =
+            (2 * behind > receipts.holding + receipts.refusing.len()).then(|| cx.tip_height());
         asked.sort_unstable_by(|a, b| b.cmp(a));
         let is_rash = (2..20).contains(&builder_count)
             && asked.first().is_some_and(|(most, _)| *most > self.lone_reach());

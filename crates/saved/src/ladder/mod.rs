@@ -2,11 +2,12 @@
 //!
 //! [`climb`] keeps the lowest rung that will do, which blocks, builders, the deadline and copies on
 //! other nodes only ever raise. [`base`] says which blocks are too old to. [`choice`] picks the rung
-//! to show, given that and the pool.
+//! to show, given that and the pool. [`fellows`] keeps the ladders of one node from outbidding each other.
 
 pub(super) mod base;
 pub(super) mod choice;
 pub(super) mod climb;
+pub(super) mod fellows;
 pub(super) mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,10 @@ pub(super) struct Ladders {
     deadlines: BTreeSet<(u32, RecordSlot)>,
     /// Those of them that are below their top rungs.
     climbing: BTreeSet<RecordSlot>,
+    /// Those that wait behind another ladder.
+    behind: BTreeSet<RecordSlot>,
+    /// Whether a ladder has ceased to be open since those were last reconciled. Its rung may still be pooled.
+    has_closed_one: bool,
     /// A deadline up to this height calls for the top rung.
     pressing_height: u32,
     alarms: BTreeSet<(Alarm, RecordSlot)>,
@@ -74,6 +79,11 @@ impl Ladders {
         self.get(slot).map_or(0, |climb| climb.shown())
     }
 
+    /// Whether a ladder waits behind another, on a lower rung than this.
+    pub(super) fn waits_below(&self, slot: RecordSlot, rung: u8) -> bool {
+        self.get(slot).and_then(|climb| climb.waits_on).is_some_and(|own| own < rung)
+    }
+
     /// Notes where a ladder stands.
     pub(super) fn set(
         &mut self,
@@ -83,6 +93,8 @@ impl Ladders {
         alarm: Option<Alarm>,
     ) {
         self.remove(slot);
+        self.behind.extend((is_open && climb.waits_on.is_some()).then_some(slot));
+        self.has_closed_one |= !is_open && !self.behind.is_empty();
         self.deadlines.extend(is_open.then_some((climb.deadline_height, slot)));
         self.climbing.extend((is_open && !climb.is_on_top()).then_some(slot));
         self.alarms.extend(alarm.map(|alarm| (alarm, slot)));
@@ -93,6 +105,7 @@ impl Ladders {
         let Some(Ladder { climb, alarm, awaited }) = self.by_slot.remove(&slot) else { return };
         self.deadlines.remove(&(climb.deadline_height, slot));
         self.climbing.remove(&slot);
+        self.behind.remove(&slot);
         alarm.map(|alarm| self.alarms.remove(&(alarm, slot)));
         awaited.map(|round| self.awaiting.remove(&(round, slot)));
     }
@@ -147,13 +160,17 @@ impl Ladders {
         self.deadlines.first().map(|(height, _)| *height)
     }
 
-    /// Takes the ladders whose alarms the prices set off. Those are at the two ends of the order.
+    /// Takes the ladders whose alarms the prices set off, which are at the two ends of the order, and those
+    /// that may have nobody left to wait for.
     pub(super) fn check_market(&mut self, cx: &Context<'_>) -> Vec<RecordSlot> {
         self.next_check_at = cx.clock.now + MARKET_CHECK;
         // What makes the next block and what is saved under the floor can differ either way.
         let rises = Alarm::RisesTo(choice::safe_price(cx).into());
         let falls = Alarm::FallsTo(cx.rung_price().into());
         let mut slots = Vec::new();
+        if std::mem::take(&mut self.has_closed_one) {
+            slots.extend(&self.behind);
+        }
         while self.alarms.first().is_some_and(|(alarm, _)| *alarm <= rises) {
             slots.extend(self.alarms.pop_first().map(|(_, slot)| slot));
         }
@@ -165,6 +182,10 @@ impl Ladders {
 
     /// When [`check_market`](Self::check_market) is next wanted.
     pub(super) fn poll_timeout(&self) -> Moment {
-        if self.alarms.is_empty() { Moment::NEVER } else { self.next_check_at }
+        if self.alarms.is_empty() && !self.has_closed_one {
+            Moment::NEVER
+        } else {
+            self.next_check_at
+        }
     }
 }

@@ -26,8 +26,9 @@ use super::context::Context;
 use super::disk::format::RecordState;
 use super::disk::progress::Progress;
 use super::event::{EventKind, Events};
-use super::ladder::choice::choose;
+use super::ladder::choice::{Choice, Contender, review};
 use super::ladder::climb::{self, Climb};
+use super::ladder::fellows::Fellows;
 use super::ladder::{Alarm, Ladders};
 use super::log_requests::LogRequests;
 use super::offer::offer;
@@ -218,7 +219,13 @@ impl Reconciler {
         let mut blockers = match dormancy {
             None => self.review_ladder(slot, &record, &outlook, is_new, cx),
             // Its rungs must not bid against the package that has replaced their parent.
-            Some(_) => Blockers::default(),
+            Some(_) => {
+                if let Some(mut climb) = self.ladders.get(slot) {
+                    climb.stop_counting();
+                    self.set_climb(slot, climb, None, cx.chain);
+                }
+                Blockers::default()
+            }
         };
         self.ladders.await_base(slot, cx);
         let rung = self.ladders.shown(slot);
@@ -280,6 +287,11 @@ impl Reconciler {
             logged_rung: entry.logged_rung,
             progress,
         }
+    }
+
+    /// The ladders that another may have to wait behind.
+    pub(super) fn fellows(&self) -> Fellows<'_> {
+        Fellows { records: &self.records, proposed: &self.log_requests.ladders }
     }
 
     /// Notes where a ladder stands, on disk too if that has changed.
@@ -482,28 +494,24 @@ impl Reconciler {
         if !is_new && self.records.catalog[slot].state == State::Unjudged {
             climb.resume(cx.clock.now);
         }
-        climb.catch_up(record, cx);
+        let siblings = &siblings::of_ladder(record, &self.records, cx.pool, cx.chain);
+        let fellows = self.fellows();
+        let ladder = Contender { record, outlook, siblings, fellows, is_first_call: false };
+        let mut choice = review(&ladder, &mut climb, cx);
+        // It costs nothing to show a rung that another node has sent.
+        let known = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
         let serial = self.records.catalog[slot].serial;
-        if self.ladders.urgency(slot) != Urgency::Pressing
-            && self.incomplete.is_some_and(|mark| mark.doubts(serial))
-        {
-            // It costs nothing to show a rung that another node has sent.
-            let rung = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
-            climb.show(rung, cx);
-            self.set_climb(slot, climb, None, cx.chain);
-            return Blockers::default();
-        }
-        let siblings = siblings::of_ladder(record, &self.records, cx.pool, cx.chain);
-        let mut choice = choose(record, outlook, &climb, &siblings, cx);
-        if cx.log.is_some() && self.ladders.urgency(slot) != Urgency::Pressing {
-            let known = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
+        let has_time = self.ladders.urgency(slot) != Urgency::Pressing;
+        if has_time && self.incomplete.is_some_and(|mark| mark.doubts(serial)) {
+            choice = Choice { rung: known, alarm: None, blockers: Blockers::default(), ..choice };
+        } else if has_time && cx.log.is_some() {
             let permitted =
                 self.log_requests.permit(&self.records.catalog[slot], (choice.rung, known), cx);
             // The request may be lost, so it is reconciled again in any case.
             choice.blockers.is_incomplete |=
                 std::mem::replace(&mut choice.rung, permitted) > permitted;
         }
-        climb.show(choice.rung, cx);
+        climb.show(&choice, cx);
         self.set_climb(slot, climb, choice.alarm, cx.chain);
         choice.blockers
     }

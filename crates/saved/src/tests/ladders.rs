@@ -1,5 +1,7 @@
 //! When a ladder climbs, and when it must not.
 
+mod hindrances;
+
 use std::time::Duration;
 
 use ferro_delivery::{News, Receipts};

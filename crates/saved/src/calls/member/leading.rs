@@ -3,6 +3,7 @@
 //! A package enters this pool as it is proposed, so the next call is judged against it. A call keeps its
 //! place in the line until its entry is applied, so one that bears on it is judged against its record too.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
@@ -22,6 +23,7 @@ use crate::catalog::Entry;
 use crate::context::Context;
 use crate::disk::format::Serial;
 use crate::reconciler::Reconciler;
+use crate::record::Record;
 use crate::{CallId, Reply};
 
 /// How long a call waits for a majority. Its router has parked it long before.
@@ -44,6 +46,8 @@ pub(super) struct Proposal {
     size: Option<Entry>,
     /// See [`LogRequests::changing`](crate::log_requests::LogRequests::changing).
     changing: Vec<Serial>,
+    /// See [`LogRequests::ladders`](crate::log_requests::LogRequests::ladders).
+    ladder: Option<Arc<Record>>,
     pub until: Moment,
 }
 
@@ -194,6 +198,7 @@ impl Calls {
         }
         let PendingRecord { body, mut record_state, then, .. } = draft;
         record_state.logged_rung = record_state.logged_rung.max(record_state.progress.shown);
+        let ladder = matches!(then, Then::Climb(..)).then(|| Arc::new(body.record.clone()));
         let records = [(body, record_state)].into_iter().chain(remainders).collect();
         let Some(index) = self.propose(LogEntry::Save { records, ends }, cx) else {
             let is_pooled = matches!(then, Then::Admit(..) | Then::Climb(..));
@@ -201,10 +206,10 @@ impl Calls {
         };
         self.writing.add(&[size]);
         reconciler.log_requests.changing.extend(&changing);
-        self.member
-            .proposals
-            .entry(index)
-            .and_modify(|proposal| (proposal.size, proposal.changing) = (Some(size), changing));
+        reconciler.log_requests.ladders.extend(ladder.clone());
+        self.member.proposals.entry(index).and_modify(|proposal| {
+            (proposal.size, proposal.changing, proposal.ladder) = (Some(size), changing, ladder)
+        });
         Ok(Outcome::Proposed(index, reply))
     }
 
@@ -238,7 +243,7 @@ impl Calls {
                 self.queue_adoptions(records, reconciler, cx);
             }
             Ok(LogEntry::Climb(mut climbs)) => {
-                climbs.retain(|climb| self.member.may_climb(*climb, records, cx.clock.now));
+                climbs.retain(|climb| self.member.may_climb(*climb, reconciler, cx.clock.now));
                 (!climbs.is_empty()).then(|| self.propose(LogEntry::Climb(climbs), cx));
             }
             Ok(LogEntry::Share(mut ancestors)) => {
@@ -279,9 +284,9 @@ impl Calls {
     fn propose(&mut self, entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
         let bytes = entry.encode();
         let index = log(cx).may_judge().then(|| log(cx).propose(bytes.clone()))??;
-        let (ticket, reply, size, changing) = Default::default();
+        let (ticket, reply, size, changing, ladder) = Default::default();
         let until = cx.clock.now + PATIENCE;
-        let proposal = Proposal { bytes, entry, ticket, reply, size, changing, until };
+        let proposal = Proposal { bytes, entry, ticket, reply, size, changing, ladder, until };
         self.member.proposals.insert(index, proposal);
         self.member.first_timely = self.member.first_timely.min(index);
         Some(index)
@@ -327,6 +332,9 @@ impl Calls {
         cx: &mut Context<'_>,
     ) {
         self.writing.remove(proposal.size.as_slice());
+        if let Some(own) = &proposal.ladder {
+            reconciler.log_requests.ladders.retain(|ladder| !Arc::ptr_eq(ladder, own));
+        }
         for serial in &proposal.changing {
             reconciler.log_requests.changing.remove(serial);
             reconciler.records.catalog.slot_of(*serial).inspect(|slot| reconciler.make_due(*slot));

@@ -26,7 +26,6 @@ use crate::context::Context;
 use crate::disk::format::Serial;
 use crate::log::Log;
 use crate::reconciler::Reconciler;
-use crate::records::Records;
 use crate::{CallId, Reply, StorageError};
 use entry::LogEntry;
 use leading::Proposal;
@@ -71,12 +70,21 @@ impl Member {
         Self { is_starting: is_member, ..Self::default() }
     }
 
-    /// A ladder must not outbid its own wallet's bump, which is pooled before it is logged.
-    fn may_climb(&self, (serial, rung): (Serial, u8), records: &Records, now: Moment) -> bool {
+    /// A ladder must not outbid its own wallet's bump or other ladder, which is pooled before it is logged.
+    fn may_climb(
+        &self,
+        (serial, rung): (Serial, u8),
+        reconciler: &Reconciler,
+        now: Moment,
+    ) -> bool {
+        let Reconciler { records, ladders, .. } = reconciler;
         let slot = records.catalog.slot_of(serial).filter(|_| self.climbs_from <= now);
         slot.is_some_and(|slot| {
             let entry = &records.catalog[slot];
-            entry.is_wanted() && entry.logged_rung < rung && !records.has_parked_bump(slot)
+            entry.is_wanted()
+                && entry.logged_rung < rung
+                && !records.has_parked_bump(slot)
+                && !ladders.waits_below(slot, rung)
         })
     }
 }
@@ -119,7 +127,7 @@ impl Calls {
         if log(cx).may_send() {
             // A ladder asks again for as long as it needs to.
             let mut climbs = Vec::from_iter(std::mem::take(&mut reconciler.log_requests.climbs));
-            climbs.retain(|climb| self.member.may_climb(*climb, &reconciler.records, cx.clock.now));
+            climbs.retain(|climb| self.member.may_climb(*climb, reconciler, cx.clock.now));
             if !climbs.is_empty() {
                 log(cx).send(leader, LogEntry::Climb(climbs).encode());
             }

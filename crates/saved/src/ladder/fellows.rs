@@ -1,0 +1,82 @@
+//! A ladder never climbs over another ladder of its node's wallets: the other would answer in kind, up to the top.
+//!
+//! Two ladders meet by a coin, by the one child that version 3 allows, or in a full cluster. The one that is out
+//! waits for as long as the other pays for the next block. Anything else that is in its way is still outbid.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{Reason, Refusal};
+use ferro_wire::courier::Priority;
+
+use super::choice::safe_price;
+use crate::catalog::Entry;
+use crate::context::Context;
+use crate::record::{Record, RecordKind, Submitter};
+use crate::records::Records;
+
+/// The wallets' ladders.
+#[derive(Clone, Copy)]
+pub(crate) struct Fellows<'a> {
+    pub records: &'a Records,
+    /// Those that a group's leader has pooled, and has yet to commit.
+    pub proposed: &'a [Arc<Record>],
+}
+
+/// The rungs of other ladders that one waits behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Ahead {
+    /// What the cheapest of them pays.
+    pub priority: Priority,
+    /// Whether a block that passes them over raises them all.
+    pub can_climb: bool,
+}
+
+impl Fellows<'_> {
+    /// What `ladder` is to wait for, if all that it would have to replace belongs to other ladders, and those
+    /// pay for the next block.
+    pub fn ahead_of(self, ladder: &Record, refusal: &Refusal, cx: &Context<'_>) -> Option<Ahead> {
+        let is_outbid =
+            matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
+        if !is_outbid || ladder.submitter != Submitter::Wallet {
+            return None;
+        }
+        let others = refusal.conflicts.iter().filter(|txid| ladder.find(txid).is_none());
+        let mut unexplained = BTreeSet::from_iter(others.clone().copied());
+        let mut ahead = Vec::new();
+        for txid in others {
+            let Some((fellow, rung)) = self.owner_of(*txid) else { continue };
+            for tx in fellow.package(rung) {
+                unexplained.remove(&tx.txid());
+            }
+            // No wallet has submitted an ancestor. It may be a theft with an output that the fellow spends.
+            for tx in fellow.ancestors.iter().filter(|tx| !double_spends(ladder, tx)) {
+                unexplained.remove(&tx.txid());
+            }
+            let chunk = cx.pool.key_of(txid).and_then(|key| cx.pool.chunk_feerate(key));
+            let priority = chunk.map_or(fellow.priority_of(rung), Priority::from);
+            ahead.push(Ahead { priority, can_climb: rung + 1 < fellow.rung_count() });
+        }
+        let priority = ahead.iter().map(|rung| rung.priority).min()?;
+        (unexplained.is_empty() && priority >= safe_price(cx).into())
+            .then(|| Ahead { priority, can_climb: ahead.iter().all(|rung| rung.can_climb) })
+    }
+
+    /// The ladder of which this is a rung. It may have confirmed since a builder named it.
+    fn owner_of(self, txid: Txid) -> Option<(Arc<Record>, usize)> {
+        let is_ladder = |entry: &Entry| entry.is_wanted() && entry.kind == RecordKind::Ladder;
+        let saved = self.records.named(txid, is_ladder).flatten().map(|(_, ladder)| ladder);
+        let all = saved.chain(self.proposed.iter().cloned());
+        all.filter(|ladder| ladder.submitter == Submitter::Wallet).find_map(|ladder| {
+            let rung = ladder.rungs().iter().position(|rung| rung.child.txid() == txid)?;
+            Some((ladder, rung))
+        })
+    }
+}
+
+/// Whether `ladder` has submitted a spender of one of the coins of `other`.
+pub(super) fn double_spends(ladder: &Record, other: &Tx) -> bool {
+    let coins = BTreeSet::from_iter(other.outpoints());
+    ladder.submitted_txs().flat_map(Tx::outpoints).any(|coin| coins.contains(&coin))
+}
