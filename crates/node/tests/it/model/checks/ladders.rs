@@ -1,10 +1,11 @@
 //! A ladder never misses, never overpays, and never pays twice.
 
-use ferro_chain::Tx;
-use ferro_pool::Pool;
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{FeeRate, Pool, Refusal};
 
 use super::Violation;
 use super::what_if::pays_at_least;
+use crate::model::catalog::conflict;
 use crate::model::history::History;
 use crate::model::record::{ChainStatus, Climb, Presence, Record, Rung};
 
@@ -69,9 +70,73 @@ impl History {
             return Ok(());
         };
         for (index, rung) in ladder.rungs.iter().enumerate().skip(least) {
-            if ladder.can_offer(rung) && self.test(&rung.package()).is_ok() {
+            if self.is_behind_fellows(ladder, rung) {
+                break;
+            } else if ladder.can_offer(rung) && self.test(&rung.package()).is_ok() {
                 let detail = format!("it shows rung {shown}, and rung {index} is acceptable");
                 return Err(self.violation(kind, ladder, &detail));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a rung pays for the next block, and all that keeps it out are other ladders that do too.
+    pub(super) fn is_behind_fellows(&mut self, ladder: &Record, rung: &Rung) -> bool {
+        let refusals = Vec::from_iter(self.verdicts(&rung.package()).filter_map(Result::err));
+        let (node, pool) = (self.node(), self.node().pool());
+        let price =
+            if self.setup.is_relay { node.going_price() } else { pool.next_block_feerate() };
+        let pays = |feerate: Option<FeeRate>| feerate.is_some_and(|it| it.cmp_rate(price).is_ge());
+        let is_saved = |other: &&Record| other.presence != Presence::Abandoned;
+        let others = self.records.live().filter(is_saved).filter(|other| other.climb.is_some());
+        let rungs = Vec::from_iter(others.flat_map(|other| &other.rungs));
+        refusals.iter().any(|Refusal { conflicts, feerate, .. }| {
+            let ahead = rungs.iter().filter(|rung| {
+                let child = rung.child().txid();
+                conflicts.contains(&child)
+                    && !ladder.holds(&child)
+                    && pays(pool.key_of(&child).and_then(|key| pool.chunk_feerate(key)))
+            });
+            let is_theirs = |txid: &Txid| {
+                let has = |txs: &[Tx]| txs.iter().any(|tx| tx.txid() == *txid);
+                let tx = self.catalog.get(txid).expect("the model has made it");
+                let is_theft = ladder.members().any(|own| conflict(own, tx));
+                ahead.clone().any(|rung| has(&rung.members) || has(&rung.unconfirmed) && !is_theft)
+            };
+            pays(*feerate)
+                && ahead.clone().next().is_some()
+                && conflicts.iter().all(|txid| ladder.holds(txid) || is_theirs(txid))
+        })
+    }
+
+    /// Checks that a call for one ladder has not raised another past a rung that now waits behind it.
+    pub(super) fn check_no_ladders_fight(&mut self) -> Result<(), Violation> {
+        let span = &self.span;
+        let is_new = |record: &Record| record.events.contains(&"saved");
+        let ladders = self.records.live().filter(|record| record.climb.is_some());
+        let (new, old): (Vec<_>, Vec<_>) = ladders.cloned().partition(is_new);
+        // A call that fills the pool or the block raises the price for every ladder.
+        let is_price_steady = span.pools.windows(2).all(|pair| {
+            (pair[0].floor, pair[0].going_price) == (pair[1].floor, pair[1].going_price)
+        });
+        if !is_price_steady
+            || span.actions > 1
+            || span.calls != 1
+            || span.has_crashed
+            || span.has_restored
+            || new.is_empty()
+        {
+            return Ok(());
+        }
+        for ladder in old.iter().filter(|ladder| ladder.presence == Presence::Saved) {
+            let Some(Climb { last_shown: Some(from), listed, highest_foreign, .. }) = ladder.climb
+            else {
+                continue;
+            };
+            let has_climbed = from.max(highest_foreign.unwrap_or(0)) < listed;
+            if has_climbed && self.is_behind_fellows(ladder, &ladder.rungs[from]) {
+                let detail = format!("it went from rung {from} to rung {listed}");
+                return Err(self.violation("a ladder bids against another", ladder, &detail));
             }
         }
         Ok(())

@@ -46,6 +46,7 @@ impl History {
         self.check_pruning()?;
         self.raise_ladders();
         self.check_nothing_is_due().map_err(|violation| self.late_or_never(violation))?;
+        self.check_no_ladders_fight()?;
         self.check_overpayment()?;
         self.check_events()?;
         if self.rng.random_bool(self.setup.questions) {
