@@ -4,7 +4,7 @@ use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::{Pool, Reason, Refusal};
 use smallvec::SmallVec;
 
-use super::record::Record;
+use super::record::{Premise, Record};
 
 /// What the chain has made of a whole record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +81,7 @@ impl Outlook {
         let txs = TxIndex::of(record);
         let rung = |rung| {
             RungOutlook::knowing(record.txids(rung), &txs, height_of, pool, chain)
+                .resting_on(record.premise.as_deref().filter(|_| txs.0.is_empty()), chain)
                 .withholding(&record.beaten, pool)
         };
         Self { rungs: (0..record.rung_count()).map(rung).collect() }
@@ -168,6 +169,13 @@ impl RungOutlook {
         Some(Refusal::new(Reason::MissingInputs, detail))
     }
 
+    fn resting_on(mut self, premise: Option<&Premise>, chain: &dyn ChainView) -> Self {
+        let has_failed =
+            |it: &&Premise| is_spent(&it.coin, chain) && !is_in_chain(&it.spender, chain);
+        self.lost_coins.extend(premise.filter(has_failed).map(|premise| premise.coin));
+        self
+    }
+
     fn withholding(mut self, beaten: &[Txid], pool: &Pool) -> Self {
         if beaten.is_empty() {
             return self;
@@ -207,6 +215,11 @@ impl RungOutlook {
             }
         }
     }
+}
+
+/// Whether the chain has had this coin, and is known to have spent it.
+pub(super) fn is_spent(coin: &OutPoint, chain: &dyn ChainView) -> bool {
+    chain.coin(coin).is_none() && is_in_chain(&coin.txid, chain) && chain.knows_spender_of(coin)
 }
 
 fn is_in_chain(txid: &Txid, chain: &dyn ChainView) -> bool {

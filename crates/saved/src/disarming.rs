@@ -9,6 +9,7 @@ use ferro_chain::Txid;
 use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
+use super::record::Premise;
 use super::watch::{WatchChange, after_some_effect};
 use super::{Context, Request, Saved, Sequence};
 use crate::{CallId, Ending, Reply, Routing};
@@ -27,7 +28,7 @@ struct Call {
     stage: Stage,
     sequence: Sequence,
     /// What may yet need a tombstone.
-    txids: Vec<Txid>,
+    txids: Vec<(Txid, Option<Premise>)>,
     is_of_channel: bool,
     /// The reply to the first tombstone that has failed, or else to the last.
     reply: Option<Reply>,
@@ -42,7 +43,8 @@ enum Stage {
 
 impl Disarming {
     pub fn begin(&mut self, id: CallId, txid: Option<Txid>, sequence: Sequence) {
-        let (txids, is_of_channel) = (Vec::from_iter(txid), txid.is_none());
+        let (txids, is_of_channel) =
+            (Vec::from_iter(txid.map(|txid| (txid, None))), txid.is_none());
         self.calls
             .insert(id, Call { stage: Stage::Rows, sequence, txids, is_of_channel, reply: None });
     }
@@ -114,17 +116,21 @@ impl Saved {
                 let has_record =
                     |txid| reconciler.records.catalog.find(Subject::Tx(txid)).next().is_some();
                 call.txids = watcher.take_disarmed(id);
-                call.txids.retain(|txid| !has_record(*txid));
+                call.txids.retain(|(txid, _)| !has_record(*txid));
                 call.stage = Stage::Members;
                 calls.await_members(id, after, cx);
                 continue;
+            }
+            if let Some(row) = watcher.take_disarmed(id).pop() {
+                call.txids = vec![row];
             }
             let txids = call.txids.split_off(call.txids.len().saturating_sub(TOMBSTONES_AT_ONCE));
             (call.stage, call.reply) = (Stage::Tombstones { unanswered: txids.len() }, None);
             // With a route, it is saved although it finds no record.
             call.sequence.routing.get_or_insert(Routing { after, is_parked: false });
             call.sequence.is_free = true;
-            for txid in txids {
+            for (txid, premise) in txids {
+                call.sequence.premise = premise.map(Box::new);
                 calls.handle_request(
                     id,
                     Request::Abandon(txid),

@@ -73,6 +73,8 @@ pub(super) struct Record {
     pub(super) whole: Option<PackageId>,
     /// Present if it was armed. It then ends no other, since it may be invalid.
     pub(super) fuse: Option<Box<Fuse>>,
+    /// For the abandonment of an armed record, of which it has no transaction.
+    pub(super) premise: Option<Box<Premise>>,
     /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
     pub(super) priority: Priority,
     /// Whether this node has checked every witness in it, or taken it from a block.
@@ -104,6 +106,13 @@ pub(super) struct Rung {
     pub(super) child: Tx,
     /// The feerate of the child with its unconfirmed ancestors, when it was saved.
     pub(super) priority: Priority,
+}
+
+/// What an armed record rests on. Blocks end the record if they spend `coin` while `spender` is missing.
+#[derive(Clone, Copy, Debug)]
+pub struct Premise {
+    pub(super) coin: OutPoint,
+    pub(super) spender: Txid,
 }
 
 /// What a record keeps of its arming.
@@ -199,6 +208,7 @@ impl Record {
             is_remainder: false,
             whole: None,
             fuse: None,
+            premise: None,
             priority: Priority::default(),
             is_verified: false,
         }
@@ -313,7 +323,9 @@ impl Record {
     /// What it is indexed under: every txid in it, and every coin that it spends.
     pub(super) fn subjects(&self) -> impl Iterator<Item = Subject> {
         let txids = self.all_txs().map(Tx::txid).chain(self.abandoned_txid());
-        txids.map(Subject::Tx).chain(self.all_txs().flat_map(Tx::outpoints).map(Subject::Coin))
+        let premise = self.premise.as_ref().map(|premise| premise.coin);
+        let coins = self.all_txs().flat_map(Tx::outpoints).chain(premise);
+        txids.map(Subject::Tx).chain(coins.map(Subject::Coin))
     }
 
     /// The fee of one of its transactions, unless a coin of that is spent in the chain or unknown.

@@ -16,7 +16,7 @@ use super::survey::Survey;
 use crate::catalog::{Catalog, Entry};
 use crate::context::Context;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, Terms};
+use crate::record::{Premise, Record, Terms};
 use crate::records::Records;
 use crate::{BatchId, Reply, Routing, StorageError, Timestamp};
 
@@ -30,6 +30,8 @@ pub(super) struct Position {
     pub routing: Option<Routing>,
     /// It also knows of the records of the earlier calls of its batch.
     pub batch: Option<BatchId>,
+    /// See [`Record::premise`].
+    pub premise: Option<Premise>,
     timestamp: Timestamp,
 }
 
@@ -97,7 +99,7 @@ impl Sequencer {
         batch: Option<BatchId>,
         clock: Clock,
     ) -> Position {
-        Position { routing, batch, timestamp: self.timestamp(clock) }
+        Position { routing, batch, premise: None, timestamp: self.timestamp(clock) }
     }
 
     pub fn timestamp(&mut self, clock: Clock) -> Timestamp {
@@ -125,9 +127,9 @@ impl Sequencer {
 impl Horizon<'_> {
     /// A record of the call, with nothing but its members.
     pub fn record(&self, terms: Terms, members: Box<[Tx]>) -> Record {
-        let Position { routing, timestamp, .. } = self.position;
+        let Position { routing, timestamp, premise, .. } = self.position;
         let after = self.is_member.then(|| routing.map_or(self.highest, |routing| routing.after));
-        Record { after, ..Record::new(timestamp, terms, members) }
+        Record { after, premise: premise.map(Box::new), ..Record::new(timestamp, terms, members) }
     }
 
     /// Whether a call that was made earlier may still be on its way here.

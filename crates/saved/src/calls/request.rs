@@ -5,6 +5,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 
 use crate::StorageError;
+use crate::record::Premise;
 use crate::record::Submitter;
 use crate::transfer::Import;
 
@@ -21,6 +22,8 @@ pub struct Sequence {
     pub routing: Option<Routing>,
     /// Whether no quota may refuse it, since it has ended an armed record.
     pub is_free: bool,
+    /// What that record rested on.
+    pub premise: Option<Box<Premise>>,
     /// Whose quota it uses.
     pub submitter: Submitter,
 }

@@ -7,14 +7,14 @@
 //! A body ends in a list of tagged *extensions*, so a new kind of record or a new fact about one needs no
 //! new version. A reader refuses a kind or a tag that it does not know.
 
-use ferro_chain::{BlockHash, ChainView, Tx};
+use ferro_chain::{BlockHash, ChainView, OutPoint, Tx};
 use ferro_wire::courier::Priority;
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
 use crate::limits::MAX_TXS;
 use crate::record::{
-    CountStart, Fuse, MAX_RUNGS, PackageId, Record, Rung, Submitter, Terms, Timestamp,
+    CountStart, Fuse, MAX_RUNGS, PackageId, Premise, Record, Rung, Submitter, Terms, Timestamp,
 };
 use crate::remainder::Survivors;
 use crate::seen::Seen;
@@ -48,6 +48,7 @@ mod tag {
     pub const BARE_FUSE: u8 = 7;
     pub const WHOLE: u8 = 8;
     pub const FUSE: u8 = 9;
+    pub const PREMISE: u8 = 10;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -290,6 +291,11 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
             value.u32(fuse.blocks).u64(fuse.armed_at.0).flag(fuse.is_judged);
         });
     }
+    if let Some(Premise { coin, spender }) = record.premise.as_deref() {
+        extend(tag::PREMISE, true, &|value| {
+            _ = value.txid(&coin.txid).u32(coin.vout).txid(spender)
+        });
+    }
     bytes.u8(0);
 }
 
@@ -305,6 +311,10 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::REMAINDER => record.is_remainder = true,
             tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),
             tag::WHOLE => record.whole = Some(PackageId(value.u64()?)),
+            tag::PREMISE => {
+                let coin = OutPoint::new(value.txid()?, value.u32()?);
+                record.premise = Some(Box::new(Premise { coin, spender: value.txid()? }));
+            }
             tag::BARE_FUSE => record.fuse = Some(Box::new(read_bare_fuse(record, &mut value)?)),
             tag::FUSE => record.fuse = Some(Box::new(read_fuse(&mut value)?)),
             _ => return Err(WireError::Invalid("extension of a record")),

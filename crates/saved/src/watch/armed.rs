@@ -11,7 +11,7 @@ use super::codec::{Codec, codec_of_fields};
 use crate::calls::firing::Fired;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
-use crate::record::{Fuse, MAX_RUNGS, Timestamp};
+use crate::record::{Fuse, MAX_RUNGS, Premise, Timestamp};
 
 /// What a row takes on the disk beside its transactions and their ids.
 const OVERHEAD_BYTES: usize = 96;
@@ -190,6 +190,17 @@ impl Armed {
         let (children, blocks) = arming.ladder.unwrap_or_default();
         let fuse = Fuse { armed_at, blocks, ..Fuse::default() };
         Fired { txs: arming.txs, children, fuse, awaited: self.awaited.clone(), index }
+    }
+
+    /// That its funding goes to its missing parent, or else that it gets the first coin which it does not create.
+    pub(super) fn premise(&self) -> Option<Premise> {
+        if let Some((coin, spender)) = self.funding.zip(self.awaited.first().copied()) {
+            return Some(Premise { coin, spender });
+        }
+        self.open().ok()?.package(0).iter().find_map(|tx| {
+            let coin = tx.outpoints().find(|coin| !self.txids.contains(&coin.txid))?;
+            Some(Premise { coin, spender: tx.txid() })
+        })
     }
 
     /// The same for the same transactions, in any order.

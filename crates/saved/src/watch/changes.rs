@@ -16,6 +16,7 @@ use super::request::{Source, WatchChange};
 use super::table::Table;
 use crate::calls::Calls;
 use crate::context::Context;
+use crate::record::Premise;
 use crate::records::Records;
 use crate::{
     AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId,
@@ -30,7 +31,7 @@ pub(super) struct Changes {
     under_way: Option<UnderWay>,
     pub replies: Vec<(CallId, Reply)>,
     /// [`WatchChange::disarmed`] of the calls that have just succeeded.
-    pub disarmed: BTreeMap<CallId, Vec<Txid>>,
+    pub disarmed: BTreeMap<CallId, Vec<(Txid, Option<Premise>)>>,
     quota: Quota,
     /// For a table that has none yet.
     fresh_id: u64,

@@ -269,9 +269,13 @@ impl<'a> PendingEntry<'a> {
             change.progress.1 = change.progress.1.max(row.stamp);
             let armed = row.item.armed();
             self.end(slot, row.serial, armed.map(|_| Ending::Abandoned));
-            // What has fired goes on.
-            let unfired = armed.filter(|_| next.is_some() && !self.table.fired.contains(slot));
-            change.disarmed.extend(unfired.and_then(|armed| armed.shown_txids().last()));
+            let txid = match removal {
+                Removal::Armed(txid) => Some(txid),
+                // What has fired goes on.
+                _ if self.table.fired.contains(slot) => None,
+                _ => armed.and_then(|armed| armed.shown_txids().last().copied()),
+            };
+            change.disarmed.extend(txid.map(|txid| (txid, armed.and_then(Armed::premise))));
         }
         if let Some(next) = next {
             change.progress.0 = next;

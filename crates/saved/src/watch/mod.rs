@@ -44,7 +44,7 @@ use super::calls::Calls;
 use super::context::Context;
 use super::disk::Store;
 use super::reconciler::Reconciler;
-use super::record::{Record, Submitter};
+use super::record::{Premise, Record, Submitter};
 use crate::{CallId, Event, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
 use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
@@ -181,12 +181,12 @@ impl Watcher {
         self.changes.push(Some(id), change, routing);
     }
 
-    /// A transaction of each unfired row that a call has just ended by its channel.
-    pub fn take_disarmed(&mut self, id: CallId) -> Vec<Txid> {
+    /// [`WatchChange::disarmed`] of a call that has just succeeded.
+    pub fn take_disarmed(&mut self, id: CallId) -> Vec<(Txid, Option<Premise>)> {
         self.changes.disarmed.remove(&id).unwrap_or_default()
     }
 
-    /// The same for the rows that the last entry or write has abandoned, whoever proposed it.
+    /// The txids and stamps of the rows that the last entry or write has abandoned, whoever proposed it.
     pub fn just_abandoned(&self) -> &[(Vec<Txid>, Timestamp)] {
         &self.removals.abandoned
     }

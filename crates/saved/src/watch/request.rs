@@ -7,6 +7,7 @@ use ferro_chain::{OutPoint, Txid};
 use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
+use crate::record::Premise;
 use crate::{Ending, ImportOutcome, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
@@ -16,8 +17,8 @@ pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
 #[derive(Clone, Debug)]
 pub struct WatchChange {
     pub(super) steps: VecDeque<Step>,
-    /// The last transaction of each of a channel's rows that it has ended before they fired.
-    pub(super) disarmed: Vec<Txid>,
+    /// Each row that it has ended by its txid, or by its channel before it fired: a txid of it, and its premise.
+    pub(super) disarmed: Vec<(Txid, Option<Premise>)>,
     pub(super) source: Source,
     /// For the tombstone that is next: where its channel's rows go on, and the latest stamp that it has ended.
     pub(super) progress: (Slot, Timestamp),

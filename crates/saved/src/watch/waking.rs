@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ferro_chain::{ChainView, DiskAllowance, GENESIS_TXID, OutPoint};
+use ferro_chain::{ChainView, DiskAllowance};
 use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
@@ -25,6 +25,7 @@ use super::slots::Slot;
 use super::table::{Table, read};
 use crate::calls::Calls;
 use crate::calls::firing::Standing;
+use crate::chain_status::is_spent;
 use crate::context::Context;
 use crate::disk::Store;
 use crate::reconciler::Reconciler;
@@ -258,10 +259,4 @@ fn note((slot, row): (Slot, &Row), block: BlockId, store: &mut Store) {
 fn noted_block(slot: Slot, row: &Row, store: &Store) -> Option<BlockId> {
     let finding = read::<Finding>(Key::Finding(slot), store).ok()??;
     (finding.serial == row.serial).then_some(finding.block)
-}
-
-fn is_spent(coin: &OutPoint, chain: &dyn ChainView) -> bool {
-    chain.coin(coin).is_none()
-        && (coin.txid == *GENESIS_TXID || chain.confirmed_height(&coin.txid).is_some())
-        && chain.knows_spender_of(coin)
 }

@@ -162,3 +162,18 @@ fn a_version_3_claim_can_be_armed_with_its_delayed_sweep() {
         assert_eq!(rig.state(&first), Some(Pooled));
     }
 }
+
+#[test]
+fn an_abandonment_ends_when_blocks_would_have_ended_its_armed_record() {
+    for (close, left) in [(spend(&[coin(0)], 700).build(), 0), (cheat(), 1)] {
+        let (mut rig, tx) = (rig(), justice(2_000).build());
+        rig.arm(package(&tx));
+        rig.answer(Request::Abandon(tx.txid()));
+        rig.restart();
+        rig.settle();
+        rig.mine(&[&close]);
+        assert_eq!(rig.summary().len(), 1);
+        (0..rig.settings.keep_blocks).for_each(|_| rig.mine(&[]));
+        assert_eq!(rig.summary().len(), left);
+    }
+}
