@@ -453,10 +453,11 @@ impl Intake {
         let mut ops = TURN_OPS + cx.pool.metered_ops() - start_ops;
         candidate.spent_ops += ops;
         let missing = answer.as_ref().err().and_then(|refusal| refusal.missing.first());
-        let awaited =
-            missing.and_then(|coin| self.verifier.dependents.check_for(&candidate, &coin.txid));
+        let dependents = &self.verifier.dependents;
+        let original = check.as_ref().and_then(|_| dependents.check_of_copy(&candidate));
+        let awaited = original.or_else(|| dependents.check_for(&candidate, &missing?.txid));
         let mut most_ops = 0;
-        if let Some(check) = check.filter(|_| may_verify) {
+        if let Some(check) = check.filter(|_| may_verify && original.is_none()) {
             // It stays in the lane that had room for it, even if less turned out to need verifying.
             most_ops = candidate.verifying_ops.max(SIGNATURE_OPS * check.signatures() as u64);
             self.progress[candidate.work as usize].checks[Lane::of(most_ops) as usize] += 1;
