@@ -22,6 +22,7 @@ mod delivery;
 mod endpoint;
 mod neighbours;
 mod parcel;
+mod refusals;
 mod sender;
 #[cfg(test)]
 mod tests;

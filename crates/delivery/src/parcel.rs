@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use ferro_pool::Refusal;
 use ferro_relay::heartbeats::bit_of;
 use ferro_wire::carry::{Finding, Key};
 use ferro_wire::courier::{BuilderSet, ParcelId, Priority};
@@ -11,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::Contents;
 use crate::builders::positions;
+use crate::refusals::Refusals;
 use crate::vouching::Vouching;
 
 /// Best first.
@@ -59,10 +59,7 @@ pub(crate) struct Answers {
     pub signed: BuilderSet,
     /// The low half of each one's tick.
     ticks: Vec<u32>,
-    /// Each stays until its builder gives another answer to the parcel itself.
-    pub refusals: Vec<(u16, Box<Refusal>, Moment)>,
-    /// The same from before a part of it confirmed. Wallets are shown these, but no ladder or retry goes by them.
-    pub outdated: Vec<(u16, Box<Refusal>, Moment)>,
+    pub refusals: Refusals,
 }
 
 /// The wait for some builders' answers.
@@ -76,6 +73,8 @@ pub(crate) struct Attempt {
     pub began_at: Moment,
     pub due_at: Moment,
     pub retries: u8,
+    /// Whether any of those has sent anything, so that an answer may be to that.
+    pub is_pursued: bool,
     /// The one carrier that it began with.
     pub carrier: Option<LinkId>,
 }
@@ -116,12 +115,6 @@ impl Parcel {
 }
 
 impl Answers {
-    /// The builders whose refusals pass a test.
-    pub fn refusing(&self, is_chosen: impl Fn(&Refusal, Moment) -> bool) -> BuilderSet {
-        let chosen = self.refusals.iter().filter(|(_, refusal, at)| is_chosen(refusal, *at));
-        chosen.map(|(builder, ..)| bit_of(*builder)).sum()
-    }
-
     /// Whether a builder has signed something of this stamp or a little later. No statement that is much older is read.
     pub fn has_signed_since(&self, builder: u16, stamp: u64) -> bool {
         self.signed & bit_of(builder) != 0
@@ -134,6 +127,7 @@ impl Answers {
         builder: u16,
         (tick, is_signed): (u64, bool),
         finding: Finding,
+        has_room: bool,
         at: Moment,
     ) -> bool {
         let (bit, place) = (bit_of(builder), usize::from(builder));
@@ -142,14 +136,13 @@ impl Answers {
         self.given |= bit;
         self.holding = self.holding & !bit | if finding == Finding::Holding { bit } else { 0 };
         self.signed = self.signed & !bit | if is_signed { bit } else { 0 };
-        if !matches!(finding, Finding::Holding | Finding::Refused(..)) {
-            return false;
+        match finding {
+            Finding::Refused(_, refusal) => {
+                return self.refusals.insert(builder, *refusal, has_room, at);
+            }
+            Finding::Holding => self.refusals.remove(builder),
+            Finding::Lacking | Finding::Lost | Finding::Hint => {}
         }
-        self.outdated.retain(|(other, ..)| *other != builder);
-        let old = self.refusals.extract_if(.., |(other, ..)| *other == builder).next();
-        let Finding::Refused(_, refusal) = finding else { return false };
-        let is_new = old.is_none_or(|(_, old, _)| old != refusal);
-        self.refusals.push((builder, refusal, at));
-        is_new
+        false
     }
 }

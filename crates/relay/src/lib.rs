@@ -34,7 +34,7 @@ pub use budget::Budget;
 pub use fair_queue::FairQueue;
 pub use ferro_chain::Generations;
 pub use link::{CloseReason, Direction, Peer};
-pub use outbox::{CONNECT_AGAIN, LinkAction, Outbox};
+pub use outbox::{LinkAction, Outbox};
 pub use parts::{childless, connected_parts};
 pub use shares::Shares;
 pub use waiters::Waiters;

@@ -1,7 +1,6 @@
 //! What the parts of the protocol want done with links.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use ferro_wire::{Contact, LinkId, Message, Moment};
 
@@ -73,10 +72,6 @@ impl Outbox {
         self.actions.pop_front()
     }
 }
-
-/// How often a dial that has had no answer at all starts afresh, so that the end of a partition is
-/// noticed this soon. It is longer than any round trip on earth.
-pub const CONNECT_AGAIN: Duration = Duration::from_millis(400);
 
 /// One thing for the transport to do. An action on a link that is gone is ignored.
 #[derive(Clone, Debug)]

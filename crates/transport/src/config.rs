@@ -20,7 +20,8 @@ pub struct Config {
     /// (`journal/compact-transactions.md`). It is off only in this default, which tools and tests use. A
     /// node always turns it on, and so should anything else that carries many transactions.
     pub compact: bool,
-    /// How long a connection may take to prove who it is. Stops sockets that say nothing.
+    /// How long a dial may take to connect, and a caller to say something. Stops sockets that say nothing. The rest of a
+    /// handshake gets up to twice as long, since giving it up on a slow path would only bring another.
     pub handshake_timeout: Duration,
     /// The identities of the builders, whose links never wait behind strangers.
     pub builders: Vec<NodeId>,

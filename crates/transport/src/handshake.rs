@@ -6,15 +6,13 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_relay::CONNECT_AGAIN;
 use ferro_wire::{Contact, NodeId};
-use futures::future::{BoxFuture, select};
+use futures::future::BoxFuture;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::channel::Channel;
 use crate::noise::{Credentials, Opening, Remote};
@@ -27,6 +25,8 @@ pub(crate) type Handshake = BoxFuture<'static, Result<Milestone, LinkError>>;
 
 /// How far a handshake has got.
 pub(crate) enum Milestone {
+    /// A dial's socket has connected, which took this long.
+    Reached(Duration, Handshake),
     /// A caller's first message is in. The rest is costly, and waits for a turn of its own.
     Opened(Option<Pass>, Handshake),
     Done(Remote, Box<Channel>),
@@ -53,14 +53,18 @@ impl Handshaker {
         let (credentials, source) = (Arc::clone(&self.credentials), self.source);
         let passes = self.passes.get(&contact.id).cloned();
         Box::pin(async move {
+            let began = Instant::now();
             if !one_way.is_zero() {
                 // TCP's own round trip.
                 sleep(2 * one_way).await;
             }
             let socket = socket::prepare(connect(contact.address, source).await?, meter, one_way)?;
-            let (remote, channel) =
-                credentials.initiate(socket, contact.id, passes.as_deref()).await?;
-            Ok(Milestone::Done(remote, Box::new(channel)))
+            let rest = Box::pin(async move {
+                let (remote, channel) =
+                    credentials.initiate(socket, contact.id, passes.as_deref()).await?;
+                Ok(Milestone::Done(remote, Box::new(channel)))
+            });
+            Ok(Milestone::Reached(began.elapsed(), rest))
         })
     }
 
@@ -79,24 +83,9 @@ impl Handshaker {
     }
 }
 
-/// TCP repeats a lost first packet after one second, and then after two more. So while the first try
-/// has no answer, a fresh one is made beside it at each [`CONNECT_AGAIN`].
+/// One socket serves a whole dial, and TCP repeats its first packet. More would each cost an overloaded
+/// listener's network several packets: see `journal/silent-builders.md`.
 async fn connect(address: SocketAddr, source: Option<IpAddr>) -> std::io::Result<TcpStream> {
-    let first = pin!(connect_once(address, source));
-    let later = pin!(async {
-        sleep(CONNECT_AGAIN).await;
-        loop {
-            let again_at = Instant::now() + CONNECT_AGAIN;
-            if let Ok(Ok(stream)) = timeout_at(again_at, connect_once(address, source)).await {
-                return Ok(stream);
-            }
-            sleep_until(again_at).await;
-        }
-    });
-    select(first, later).await.factor_first().0
-}
-
-async fn connect_once(address: SocketAddr, source: Option<IpAddr>) -> std::io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     let kind = |ip: IpAddr| (ip.is_ipv4(), ip.is_loopback());
     // Binding takes a port out of use for every other connection, so it is not done needlessly.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ferro_relay::Direction;
 use ferro_wire::{Lane, Message, NodeId, Purpose, WireError};
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::account::Account;
 use crate::error::LinkError;
@@ -60,6 +60,8 @@ pub(crate) struct Link {
     pub(crate) has_spoken: bool,
     pub(crate) is_greeted: bool,
     handshake_turns: u8,
+    /// See [`Config::handshake_timeout`](crate::Config::handshake_timeout).
+    patience: Duration,
     stage: Stage,
     /// The end of the handshake's patience, of a pause, or of lingering, by stage.
     timer: Option<Pin<Box<Sleep>>>,
@@ -95,7 +97,7 @@ impl Link {
         (address, direction): (SocketAddr, Direction),
         meter: Arc<Meter>,
         handshake: Handshake,
-        deadline: Instant,
+        patience: Duration,
         account: Account,
         waker: Arc<LinkWaker>,
     ) -> Self {
@@ -117,8 +119,9 @@ impl Link {
             has_spoken: false,
             is_greeted: false,
             handshake_turns: 0,
+            patience,
             stage: Stage::Handshaking(handshake),
-            timer: Some(Box::pin(sleep_until(deadline))),
+            timer: Some(Box::pin(sleep(patience))),
             waker,
         }
     }
@@ -290,7 +293,13 @@ impl Link {
             Stage::Handshaking(handshake) => {
                 let (remote, channel) = match ready!(handshake.as_mut().poll(cx))? {
                     Milestone::Done(remote, channel) => (remote, *channel),
+                    Milestone::Reached(took, rest) => {
+                        *handshake = rest;
+                        self.timer = Some(Box::pin(sleep(self.patience + took)));
+                        return Poll::Ready(Ok(Step::Progress));
+                    }
                     Milestone::Opened(pass, rest) => {
+                        self.timer = Some(Box::pin(sleep(2 * self.patience)));
                         (*handshake, self.has_opened) = (rest, true);
                         return Poll::Ready(Ok(Step::Opened(pass)));
                     }

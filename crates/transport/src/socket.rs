@@ -61,15 +61,20 @@ pub(crate) fn prepare(
     one_way: Duration,
 ) -> io::Result<Box<dyn Socket>> {
     stream.set_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    linux::tune(&stream);
-    let metered = Metered { stream, meter };
+    let metered = Metered {
+        #[cfg(target_os = "linux")]
+        resending: linux::tune(&stream),
+        stream,
+        meter,
+    };
     Ok(if one_way.is_zero() { Box::new(metered) } else { Box::new(Delayed::new(metered, one_way)) })
 }
 
 struct Metered {
     stream: TcpStream,
     meter: Arc<Meter>,
+    #[cfg(target_os = "linux")]
+    resending: linux::Resending,
 }
 
 impl futures::AsyncRead for Metered {
@@ -94,6 +99,11 @@ impl futures::AsyncWrite for Metered {
     ) -> Poll<io::Result<usize>> {
         let len = ready!(Pin::new(&mut self.stream).poll_write(cx, bytes))?;
         self.meter.sent_bytes.fetch_add(len as u64, Relaxed);
+        #[cfg(target_os = "linux")]
+        {
+            let Self { resending, stream, .. } = &mut *self;
+            resending.review(stream);
+        }
         Poll::Ready(Ok(len))
     }
 
@@ -108,27 +118,62 @@ impl futures::AsyncWrite for Metered {
 
 #[cfg(target_os = "linux")]
 mod linux {
-    use nix::sys::socket::setsockopt;
-    use nix::{libc, setsockopt_impl, sockopt_impl};
+    use std::time::{Duration, Instant};
+
+    use nix::sys::socket::{getsockopt, setsockopt};
+    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
     use tokio::net::TcpStream;
 
     /// Bytes that the kernel may hold unsent. What it holds can no longer be overtaken, so this bounds
     /// how long bulk delays an urgent message on a slow path: 5 ms at 100 Mbit/s.
     const UNSENT_BYTES: u32 = 64 * 1024;
-    /// The longest wait before lost bytes are sent again, and the least that Linux allows. By default
+    /// The bounds of the longest wait before lost bytes are sent again. Linux allows no less. By default
     /// the wait doubles without end, so a link stays dead after a cut for about as long as that lasted.
-    const LONGEST_RESEND_MS: usize = 1_000;
+    const LONGEST_RESEND_MS: [usize; 2] = [1_000, 5_000];
+    /// The least time between looks at a connection's round trip.
+    const REVIEWS_APART: Duration = Duration::from_millis(500);
     /// Since Linux 6.15.
     const TCP_RTO_MAX_MS: libc::c_int = 44;
 
-    sockopt_impl!(LongestResendMs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
+    /// The start of `tcp_info`, which every kernel has. It ends with the round trip and its deviation, in microseconds.
+    type InfoWords = [u32; 19];
 
-    pub(super) fn tune(stream: &TcpStream) {
+    sockopt_impl!(LongestResendMs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, usize);
+    sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoWords);
+
+    /// Keeps the limit on TCP's wait above the round trip. Below that, all that stands in a long queue is sent
+    /// several times, and the queue never drains.
+    pub(super) struct Resending {
+        longest_ms: usize,
+        reviewed_at: Instant,
+    }
+
+    impl Resending {
+        pub(super) fn review(&mut self, stream: &TcpStream) {
+            if self.reviewed_at.elapsed() >= REVIEWS_APART {
+                self.reviewed_at = Instant::now();
+                self.adjust(stream);
+            }
+        }
+
+        fn adjust(&mut self, stream: &TcpStream) {
+            let [.., round_trip_us, deviation_us] = getsockopt(stream, Info).unwrap_or_default();
+            let needed_ms = (round_trip_us / 1_000 + 4 * (deviation_us / 1_000)) as usize;
+            let longest_ms = needed_ms.clamp(LONGEST_RESEND_MS[0], LONGEST_RESEND_MS[1]);
+            if std::mem::replace(&mut self.longest_ms, longest_ms) != longest_ms
+                && let Err(error) = setsockopt(stream, LongestResendMs, &longest_ms)
+            {
+                tracing::debug!(%error, "cannot limit the wait before lost bytes are sent again");
+            }
+        }
+    }
+
+    pub(super) fn tune(stream: &TcpStream) -> Resending {
         if let Err(error) = socket2::SockRef::from(stream).set_tcp_notsent_lowat(UNSENT_BYTES) {
             tracing::debug!(%error, "cannot limit the kernel's unsent bytes");
         }
-        if let Err(error) = setsockopt(stream, LongestResendMs, &LONGEST_RESEND_MS) {
-            tracing::debug!(%error, "cannot limit the wait before lost bytes are sent again");
-        }
+        let mut resending = Resending { longest_ms: 0, reviewed_at: Instant::now() };
+        resending.adjust(stream);
+        resending
     }
 }

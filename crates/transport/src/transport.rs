@@ -347,10 +347,10 @@ impl Transport {
     ) {
         let meter = Arc::default();
         let handshake = handshake(&self.handshaker, Arc::clone(&meter));
-        let deadline = Instant::now() + self.config.handshake_timeout;
+        let patience = self.config.handshake_timeout;
         let class = if end.1 == Direction::Outbound { Class::Preferred } else { Class::Handshakes };
         let (account, waker) = (Account::new(class, self.now()), self.ready.waker(id));
-        self.links.insert(id, Box::new(Link::new(end, meter, handshake, deadline, account, waker)));
+        self.links.insert(id, Box::new(Link::new(end, meter, handshake, patience, account, waker)));
     }
 
     fn queue(&mut self, id: LinkId, write: impl FnOnce(&mut Lanes)) {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ferro_wire::{Contact, LinkId, Moment};
 use rand::Rng;
 
-use ferro_relay::{Backoff, CONNECT_AGAIN, CloseReason, Outbox};
+use ferro_relay::{Backoff, CloseReason, Outbox};
 
 /// The longest that a new parcel waits for a dial to begin.
 const HURRIED_WAIT: Duration = Duration::from_millis(200);
@@ -22,6 +22,12 @@ const DISMISSED_WAIT_STANDING: Duration = Duration::from_secs(60);
 /// handshakes together. Dials that no parcel waits for are spread over this long for each builder beyond the
 /// first few, since a network with more builders has more nodes: 11 s for 40.
 const SPREAD: (Duration, usize) = (Duration::from_millis(350), 8);
+/// A dial that fails after this long was not refused, but *unanswered*. The builder's network may be full, so the next
+/// dial leaves it a rest that no parcel cuts short. That doubles from the first of these to the second.
+const UNANSWERED: Duration = Duration::from_secs(1);
+const RESTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(6)];
+/// The least time between the dials for a replacement.
+const REPLACEMENTS_APART: Duration = Duration::from_millis(400);
 /// A link that lasted this long worked. One that is accepted and dropped at once is a failure.
 const PROVEN: Duration = Duration::from_secs(10);
 
@@ -54,9 +60,12 @@ pub(super) struct Dialer {
     idle_wait: Duration,
     spread: Duration,
     is_dismissed: bool,
-    /// A dial for a link to take the place of the one that is up, and when the next may begin.
+    /// A dial for a link to take the place of the one that is up, and when the last such dial began.
     replacement: Option<LinkId>,
-    next_replacement_at: Moment,
+    replaced_at: Moment,
+    /// No dial begins before this.
+    rests_until: Moment,
+    rests: Backoff,
 }
 
 impl Dialer {
@@ -75,7 +84,9 @@ impl Dialer {
             spread,
             is_dismissed: false,
             replacement: None,
-            next_replacement_at: since,
+            replaced_at: Moment::START,
+            rests_until: since,
+            rests: Backoff::new(RESTS[0]),
         }
     }
 
@@ -96,6 +107,7 @@ impl Dialer {
     /// Returns the link that this one replaces, if any.
     pub(super) fn handle_up(&mut self, link: LinkId) -> Option<LinkId> {
         (self.is_up, self.replacement) = (true, None);
+        self.rests = Backoff::new(RESTS[0]);
         self.link.replace(link).filter(|old| *old != link)
     }
 
@@ -105,12 +117,15 @@ impl Dialer {
             outbox.close(dial, CloseReason::Unwanted("the old link has recovered"));
         } else if is_wanted && now >= self.may_replace_at() {
             self.replacement = Some(self.dial(outbox));
-            self.next_replacement_at = now + CONNECT_AGAIN;
+            self.replaced_at = now;
         }
     }
 
     pub(super) fn may_replace_at(&self) -> Moment {
-        if self.replacement.is_some() { Moment::NEVER } else { self.next_replacement_at }
+        match self.replacement {
+            Some(_) => Moment::NEVER,
+            None => self.rests_until.max(self.replaced_at + REPLACEMENTS_APART),
+        }
     }
 
     pub(super) fn handle_dismissal(&mut self) {
@@ -118,14 +133,16 @@ impl Dialer {
     }
 
     /// Waits about twice as long as last time. Chance keeps those who lost a builder together from
-    /// coming back together. The time spent on a dial that failed counts as waiting, unless the link
-    /// is only to be warm: such a dial may have failed because too many were made.
+    /// coming back together. A link that is only to be warm waits longest.
     /// Returns false if it was only the dial for a replacement.
     pub(super) fn handle_down(&mut self, link: LinkId, now: Moment, rng: &mut impl Rng) -> bool {
         if self.replacement.take_if(|replacement| *replacement == link).is_some() {
+            self.rest_after_dial(self.replaced_at, now, rng);
             return false;
         }
-        if self.is_up && now - self.since >= PROVEN {
+        if !self.is_up {
+            self.rest_after_dial(self.since, now, rng);
+        } else if now - self.since >= PROVEN {
             self.backoff = Backoff::default();
         }
         self.wait = self.backoff.next_wait(LONGEST_WAIT_IDLE, rng);
@@ -135,7 +152,12 @@ impl Dialer {
         true
     }
 
-    /// A new parcel is worth a dial, whatever happened before.
+    /// The builder is heard again, so it has restarted or a cut has ended.
+    pub(super) fn end_rest(&mut self) {
+        self.rests_until = Moment::START;
+    }
+
+    /// A new parcel is worth a dial, unless the last one went unanswered.
     pub(super) fn hurry(&mut self) {
         if self.link.is_none() {
             (self.is_dismissed, self.idle_wait) = (false, Duration::ZERO);
@@ -150,8 +172,8 @@ impl Dialer {
     }
 
     pub(super) fn poll_timeout(&self, need: Need) -> Moment {
-        match (self.link, need) {
-            (Some(_), Need::None) => Moment::START,
+        let due_at = match (self.link, need) {
+            (Some(_), Need::None) => return Moment::START,
             (Some(_), _) | (None, Need::None) => Moment::NEVER,
             (None, Need::Warm) if self.is_dismissed => Moment::NEVER,
             (None, Need::InUse) if self.is_dismissed => self.since + DISMISSED_WAIT_IN_USE,
@@ -164,7 +186,8 @@ impl Dialer {
             }
             (None, Need::Standing) => self.since + self.wait,
             (None, Need::InUse) => self.since + self.wait.min(LONGEST_WAIT_IN_USE),
-        }
+        };
+        due_at.max(self.rests_until)
     }
 
     /// Dials or hangs up, if it is time to.
@@ -178,6 +201,12 @@ impl Dialer {
                 (self.since, self.is_dismissed) = (now, false);
                 self.link = Some(self.dial(outbox));
             }
+        }
+    }
+
+    fn rest_after_dial(&mut self, began_at: Moment, now: Moment, rng: &mut impl Rng) {
+        if now - began_at >= UNANSWERED {
+            self.rests_until = now + self.rests.next_wait(RESTS[1], rng);
         }
     }
 

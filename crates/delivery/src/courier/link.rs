@@ -10,8 +10,10 @@ use ferro_wire::Moment;
 use ferro_wire::courier::{CourierMessage, MAX_BATCH_TXS, ParcelId, Question};
 
 use super::dialer::Dialer;
+use super::uplink::LARGE_BYTES;
 use crate::Contents;
 use crate::contents::check_cost_bytes;
+use crate::refusals::Prospect;
 
 /// A link that has been silent about a new parcel for this long, which is well over any round trip, may
 /// have been cut. When its path is back, a new dial gets through sooner than TCP sends lost bytes again.
@@ -41,6 +43,9 @@ pub(super) struct Link {
     pub repeated_bytes: u64,
     /// How many of them are first offers.
     pub new_parcels: usize,
+    /// How many are large, and how much longer the link may be silent while any is: its bytes may be moving.
+    large_offers: usize,
+    pub grace: Duration,
     silent_since: Moment,
     /// Present while a first offer is behind what may hold it up: when it has waited too long for that.
     pub blocked_at: Option<Moment>,
@@ -49,6 +54,8 @@ pub(super) struct Link {
     is_second_try: bool,
     /// Whether the last first offer to be answered had waited for longer than [`SILENCE`].
     was_slow: bool,
+    /// How long the last answer took. A path that is known to be slow is given twice that, since a dial would only slow it more.
+    lag: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -64,6 +71,8 @@ pub(super) struct Request {
     pub bytes: u64,
     pub is_offer: bool,
     pub is_first: bool,
+    pub is_large: bool,
+    pub prospect: Prospect,
 }
 
 impl Link {
@@ -77,10 +86,13 @@ impl Link {
             bytes,
             repeated_bytes: 0,
             new_parcels,
+            large_offers: 0,
+            grace: Duration::ZERO,
             silent_since,
             blocked_at: None,
             is_second_try,
             was_slow: false,
+            lag: Duration::ZERO,
         }
     }
 
@@ -111,19 +123,30 @@ impl Link {
         self.is_second_try || self.silent_at() <= now
     }
 
-    /// After first offers, [`send_batch`](Self::send_batch) must be called.
+    /// Whether it has owed an answer for this long, and given none.
+    pub fn has_stalled_for(&self, span: Duration, now: Moment) -> bool {
+        self.unanswered() > 0 && self.silent_since + span <= now
+    }
+
+    /// Only a repeat has a `prospect`. After first offers, [`send_batch`](Self::send_batch) must be called.
     pub fn offer(
         &mut self,
         (id, contents): (ParcelId, &Contents),
-        is_first: bool,
+        prospect: Option<Prospect>,
         outbox: &mut Outbox,
         now: Moment,
     ) {
-        let request =
-            Request { sent_at: now, bytes: contents.queued_bytes(), is_offer: true, is_first };
+        let (txs, bytes, is_first) = (contents.whole(), contents.cost_bytes(), prospect.is_none());
+        let request = Request {
+            sent_at: now,
+            bytes: contents.queued_bytes(),
+            is_offer: true,
+            is_first,
+            is_large: bytes > LARGE_BYTES,
+            prospect: prospect.unwrap_or(Prospect::Good),
+        };
         self.begin(request);
         self.offers.insert(id, request);
-        let (txs, bytes) = (contents.whole(), contents.cost_bytes());
         if self.batch.txs + txs.len() > MAX_BATCH_TXS || self.batch.bytes + bytes > BATCH_BYTES {
             self.send_batch(outbox);
         }
@@ -146,7 +169,14 @@ impl Link {
 
     pub fn check(&mut self, questions: Vec<Question>, outbox: &mut Outbox, now: Moment) {
         let bytes = check_cost_bytes(questions.iter().map(|question| question.names.len()).sum());
-        let request = Request { sent_at: now, bytes, is_offer: false, is_first: false };
+        let request = Request {
+            sent_at: now,
+            bytes,
+            is_offer: false,
+            is_first: false,
+            is_large: false,
+            prospect: Prospect::Good,
+        };
         let ids = questions.iter().map(|question| question.id).collect();
         self.begin(request);
         self.send(CourierMessage::Check(questions), outbox);
@@ -168,6 +198,7 @@ impl Link {
         self.is_second_try = !self.is_second_try && self.silent_at() <= now;
         (self.checks, self.bytes, self.repeated_bytes, self.new_parcels, self.blocked_at) =
             Default::default();
+        self.large_offers = 0;
         let offers = std::mem::take(&mut self.offers).into_iter();
         offers.filter(|(_, request)| request.is_first).map(|(id, _)| id)
     }
@@ -175,9 +206,10 @@ impl Link {
     /// Dials a replacement for a silent link, and in the end hangs up.
     pub fn review(&mut self, outbox: &mut Outbox, now: Moment) {
         let Some(link) = self.dialer.link() else { return };
+        let patience = PATIENCE + self.grace();
         let is_passed_over =
-            self.offers.values().next().is_some_and(|best| now - best.sent_at >= 2 * PATIENCE);
-        if is_passed_over || self.unanswered() > 0 && now - self.silent_since >= PATIENCE {
+            self.offers.values().next().is_some_and(|best| now - best.sent_at >= 2 * patience);
+        if is_passed_over || self.has_stalled_for(patience, now) {
             return outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
         self.dialer.seek_replacement(!self.is_second_try && self.silent_at() <= now, now, outbox);
@@ -189,18 +221,26 @@ impl Link {
             return Moment::NEVER;
         }
         let replace_at = self.silent_at().max(self.dialer.may_replace_at());
-        (self.silent_since + PATIENCE).min(if self.is_second_try {
+        (self.silent_since + PATIENCE + self.grace()).min(if self.is_second_try {
             Moment::NEVER
         } else {
             replace_at
         })
     }
 
+    fn grace(&self) -> Duration {
+        if self.large_offers > 0 { self.grace } else { Duration::ZERO }
+    }
+
     fn silent_at(&self) -> Moment {
         match (self.unanswered(), self.new_parcels) {
             (0, _) => Moment::NEVER,
-            (_, 0) => self.silent_since + SILENCE_ON_REPEATS,
-            _ => self.blocked_at.unwrap_or(self.silent_since + SILENCE),
+            (_, 0) => self.silent_since + SILENCE_ON_REPEATS + self.grace(),
+            _ => self.blocked_at.unwrap_or(
+                self.silent_since
+                    + (2 * self.lag).clamp(SILENCE, SILENCE_ON_REPEATS)
+                    + self.grace(),
+            ),
         }
     }
 
@@ -215,15 +255,18 @@ impl Link {
         self.bytes += request.bytes;
         self.repeated_bytes += if request.is_first { 0 } else { request.bytes };
         self.new_parcels += usize::from(request.is_first);
+        self.large_offers += usize::from(request.is_large);
     }
 
     fn end(&mut self, request: Request, now: Moment) {
         self.bytes -= request.bytes;
         self.repeated_bytes -= if request.is_first { 0 } else { request.bytes };
         self.new_parcels -= usize::from(request.is_first);
+        self.large_offers -= usize::from(request.is_large);
         self.silent_since = now;
-        if request.is_first {
-            self.was_slow = now - request.sent_at > SILENCE;
+        if !request.is_large {
+            self.lag = now - request.sent_at;
+            self.was_slow = if request.is_first { self.lag > SILENCE } else { self.was_slow };
         }
         self.blocked_at.take_if(|_| request.is_first);
         self.is_second_try &= self.new_parcels > 0;

@@ -3,7 +3,9 @@
 mod dialer;
 mod gathering;
 mod link;
+mod repeats;
 mod route;
+mod uplink;
 mod window;
 
 use std::time::Duration;
@@ -20,11 +22,15 @@ use smallvec::SmallVec;
 use self::dialer::{Dialer, Need};
 use self::gathering::{Gathering, NewPackage};
 use self::route::Route;
+use self::uplink::Uplink;
 use crate::Settings;
 use crate::parcel::Parcels;
+use crate::refusals::Prospect;
 
 /// The links that are kept for good.
 const STANDING: usize = 3;
+/// A link with a large offer may be silent for this many times the [`Uplink::hold`].
+const GRACE_HOLDS: u32 = 3;
 
 /// Keeps one node's links to the builders, and paces what it sends on them.
 #[derive(Debug)]
@@ -38,6 +44,9 @@ pub struct Courier {
     /// The routes whose links are kept for good, so that no dial shows when a payment was made.
     standing: Vec<usize>,
     gathering: Gathering,
+    uplink: Uplink,
+    /// The route whose turn it is there.
+    next_route: usize,
     warm_for: Duration,
     /// Present while links are kept without any parcel.
     warm_until: Option<Moment>,
@@ -88,6 +97,8 @@ impl Courier {
             in_use: 0,
             routes: Vec::new(),
             gathering: Gathering::new(now),
+            uplink: Uplink::default(),
+            next_route: usize::from(seed as u16),
             warm_for,
             warm_until: settings.warm_from_start.then_some(now + warm_for),
             wants_lanes: false,
@@ -218,8 +229,8 @@ impl Courier {
     }
 
     /// The same for the parcel itself.
-    pub(crate) fn offer_again(&mut self, id: ParcelId, builders: BuilderSet) {
-        self.queue(builders, |route| route.offer_again(id));
+    pub(crate) fn offer_again(&mut self, id: ParcelId, builders: BuilderSet, prospect: Prospect) {
+        self.queue(builders, |route| route.offer_again(id, prospect));
     }
 
     /// The same for a payment that carriers have failed.
@@ -284,6 +295,13 @@ impl Courier {
         (is_main && was_up).then(|| self.routes[index].bit.trailing_zeros() as u16)
     }
 
+    /// A builder that was not heard is heard again, so no dial to it need wait.
+    pub(crate) fn handle_return(&mut self, builder: BuilderSet) {
+        self.queue(builder, |route| {
+            [&mut route.main, &mut route.lane].into_iter().for_each(|link| link.dialer.end_rest())
+        });
+    }
+
     /// A builder has said which others it has a gossip link to.
     pub(crate) fn handle_builder_peers(
         &mut self,
@@ -308,9 +326,11 @@ impl Courier {
         now: Moment,
     ) -> Option<Heard> {
         let route = self.routes.iter_mut().find(|route| route.main.dialer.link() == Some(link))?;
-        let (mut findings, mut vouches) = (SmallVec::new(), None);
+        let (mut findings, mut vouches, uplink) = (SmallVec::new(), None, &mut self.uplink);
         match message {
-            CourierMessage::Receipt(id, answer) if route.handle_receipt(id, &answer, now) => {
+            CourierMessage::Receipt(id, answer)
+                if route.handle_receipt(id, &answer, uplink, now) =>
+            {
                 findings.push(match answer {
                     Answer::Holding => (id, Finding::Holding),
                     Answer::Refused(refusal) => (id, Finding::Refused(0, refusal)),
@@ -319,7 +339,7 @@ impl Courier {
             }
             CourierMessage::Receipt(..) => {}
             CourierMessage::Held(mut ids) => {
-                ids.retain(|id| route.handle_receipt(*id, &Answer::Holding, now));
+                ids.retain(|id| route.handle_receipt(*id, &Answer::Holding, uplink, now));
                 findings.extend(ids.into_iter().map(|id| (id, Finding::Holding)));
             }
             CourierMessage::Checked(Checked { held, lapses }) => {
@@ -383,6 +403,7 @@ impl Courier {
         outbox: &mut Outbox,
         now: Moment,
     ) {
+        self.uplink.handle_timeout(now);
         for index in (0..self.routes.len()).filter(|index| self.builders[*index].1 & builders != 0)
         {
             let need = self.need(index);
@@ -392,11 +413,28 @@ impl Courier {
             let expects_rescues = self.wants_lanes && self.is_active && is_greeted;
             let lane_need = if expects_rescues { Need::Standing } else { Need::None };
             route.lane.dialer.act(lane_need, now, outbox);
+            [route.main.grace, route.lane.grace] = [GRACE_HOLDS * self.uplink.hold; 2];
             route.send(parcels, &mut self.stats, outbox, now);
             let dials_at =
                 route.main.dialer.poll_timeout(need).min(route.lane.dialer.poll_timeout(lane_need));
             self.next_timeout = self.next_timeout.min(dials_at).min(route.poll_timeout());
         }
+        self.send_large(parcels, outbox, now);
+    }
+
+    /// Goes round the routes while the uplink has room, and any of them has a large parcel to send.
+    fn send_large(&mut self, parcels: &Parcels, outbox: &mut Outbox, now: Moment) {
+        let mut idle = 0;
+        while self.uplink.has_room() && idle < self.routes.len() {
+            self.next_route = (self.next_route + 1) % self.routes.len();
+            let route = &mut self.routes[self.next_route];
+            idle += 1;
+            if route.send_large((parcels, &mut self.uplink), outbox, now) {
+                (idle, self.stats.offers) = (0, self.stats.offers + 1);
+                self.next_timeout = self.next_timeout.min(route.poll_timeout());
+            }
+        }
+        self.next_timeout = self.next_timeout.min(self.uplink.poll_timeout());
     }
 
     fn queue(&mut self, builders: BuilderSet, add: impl FnMut(&mut Route)) {

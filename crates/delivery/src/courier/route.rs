@@ -6,15 +6,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ferro_relay::{Budget, FairQueue, Outbox};
+use ferro_relay::{FairQueue, Outbox};
 use ferro_wire::Moment;
 use ferro_wire::courier::{Answer, BuilderSet, MAX_QUESTIONS, ParcelId, Question};
 
 use super::CourierStats;
 use super::dialer::Dialer;
 use super::link::Link;
+use super::repeats::{MAX_QUEUED, Repeats};
+use super::uplink::{LARGE_BYTES, Uplink};
 use super::window::{CHECKS_PER_TEST, FIRST_WINDOW, Window};
+use crate::Contents;
 use crate::parcel::Parcels;
+use crate::refusals::Prospect;
 
 /// The first offers that a link may have unanswered, and how many more for lone rescues. With the largest offer on top, they fit its line at the builder.
 const LANE_BYTES: u64 = 3_400 << 10;
@@ -26,13 +30,6 @@ const WINDOW_BYTES: u64 = 128 << 10;
 /// Without a lane, a new parcel waits this long behind repeats before another link is dialled. It can be short,
 /// because that dial is given up if the answer comes first.
 const LONGEST_QUEUE: Duration = Duration::from_millis(300);
-/// The length of each queue. A large operator's closes for one block fit, and the next round finds any more.
-const MAX_QUEUED: usize = 32_768;
-/// Second offers stop while those that were in vain exceed this, in bytes a second and at once. It bounds what a rival's
-/// bump loop can make us send to a builder that is idle enough to read it all.
-const WASTE_BYTES: (u64, u64) = (96 << 10, 1 << 20);
-/// First offers are made even when that is spent. They run up no more debt than this.
-const LONGEST_DEBT: Duration = Duration::from_millis(400);
 /// A check takes no more parcels once it names this many transactions.
 const NAMES_PER_CHECK: usize = 16;
 /// A builder that has taken this many first offers within this time counts as *brisk* for as long again.
@@ -51,14 +48,17 @@ pub(super) struct Route {
     /// The parcels to offer for the first time, to ask after, and to offer again.
     fresh: BTreeSet<ParcelId>,
     to_ask: FairQueue<ParcelId>,
-    to_offer: FairQueue<ParcelId>,
+    to_offer: Repeats,
     /// Those of the first that their wallets sent alone. They overtake the batches of a herd.
     lone: BTreeSet<ParcelId>,
+    /// The large parcels that wait for the [`Uplink`], each with its prospect unless it is a first offer.
+    large: BTreeSet<(Option<Prospect>, ParcelId)>,
     is_checks_turn: bool,
     pub window: Window,
     /// Until when the builder has said that it will not read the main link.
     pub paused_until: Moment,
-    waste: Budget,
+    /// Whether the last repeat with a good prospect was in vain. If not, those go on when the builder has us slow down.
+    has_wasted_hint: bool,
     /// How many first offers it has taken since when.
     taken: (usize, Moment),
     brisk_until: Moment,
@@ -74,12 +74,13 @@ impl Route {
             builder_peers: None,
             fresh: BTreeSet::new(),
             to_ask: FairQueue::default(),
-            to_offer: FairQueue::default(),
+            to_offer: Repeats::new(now),
+            large: BTreeSet::new(),
             lone: BTreeSet::new(),
             is_checks_turn: false,
             window: Window::default(),
             paused_until: now,
-            waste: Budget::new(WASTE_BYTES.0, WASTE_BYTES.1, now),
+            has_wasted_hint: false,
             taken: (0, now),
             brisk_until: now,
         }
@@ -101,20 +102,24 @@ impl Route {
         let is_owed = self.main.has_offered(id);
         self.window.wants_test |=
             is_owed && self.main.new_parcels > 1 || self.window.reads_every.is_some();
-        if !is_owed && self.to_ask.len() < MAX_QUEUED && self.to_offer.get(id).is_none() {
+        if !is_owed && self.to_ask.len() < MAX_QUEUED && !self.to_offer.contains(id) {
             self.to_ask.insert(id, ());
         }
     }
 
-    pub fn offer_again(&mut self, id: ParcelId) {
-        if self.to_offer.len() < MAX_QUEUED && !self.main.has_offered(id) {
-            self.to_offer.insert(id, ());
+    pub fn offer_again(&mut self, id: ParcelId, prospect: Prospect) {
+        if !self.main.has_offered(id) {
+            self.to_offer.insert(id, prospect);
         }
     }
 
     /// Gossip has brought most of a burst of payments by now, so those are asked after first.
     pub fn offer_payment(&mut self, id: ParcelId) {
-        if self.to_offer.is_empty() { self.offer_again(id) } else { self.ask(id) }
+        if self.to_offer.has_any(Prospect::Good) {
+            self.ask(id)
+        } else {
+            self.offer_again(id, Prospect::Good)
+        }
     }
 
     /// Takes a parcel out of the queues.
@@ -123,6 +128,8 @@ impl Route {
         self.lone.remove(&id);
         self.to_ask.remove(id);
         self.to_offer.remove(id);
+        self.large.remove(&(None, id));
+        _ = Prospect::ALL.map(|prospect| self.large.remove(&(Some(prospect), id)));
     }
 
     /// A dial takes longer than an answer, so the best first offers that the main link still owes go by the lane too.
@@ -134,7 +141,8 @@ impl Route {
     pub fn handle_link_down(&mut self, is_main: bool, now: Moment) {
         self.fresh.extend(self.lane.give_up(now));
         if is_main {
-            (self.lapses, self.to_ask, self.to_offer) = Default::default();
+            (self.lapses, self.to_ask) = Default::default();
+            self.to_offer.clear();
             self.window.handle_link_down();
             self.fresh.extend(self.main.give_up(now));
         }
@@ -144,13 +152,25 @@ impl Route {
     }
 
     /// Returns whether it answers an offer.
-    pub fn handle_receipt(&mut self, id: ParcelId, answer: &Answer, now: Moment) -> bool {
+    pub fn handle_receipt(
+        &mut self,
+        id: ParcelId,
+        answer: &Answer,
+        uplink: &mut Uplink,
+        now: Moment,
+    ) -> bool {
         let on_main =
             self.main.end_offer(id, now).inspect(|offer| self.window.note_answer(*offer, now));
         let Some(request) = on_main.or_else(|| self.lane.end_offer(id, now)) else { return false };
         let is_in_vain = *answer != Answer::Holding || self.lane.has_offered(id);
-        if is_in_vain && self.waste.solvent_at() <= now + LONGEST_DEBT {
-            self.waste.spend(request.bytes, now);
+        if is_in_vain {
+            self.to_offer.note_waste(request.prospect, request.bytes, now);
+        }
+        if !request.is_first && request.prospect == Prospect::Good {
+            self.has_wasted_hint = is_in_vain;
+        }
+        if request.is_large {
+            uplink.note_answer(self.bit, id, request.sent_at, now);
         }
         if request.is_first && !is_in_vain {
             self.note_taken(now);
@@ -162,7 +182,9 @@ impl Route {
     /// Whether the builder is brisk, and this parcel's first offer is in line for it.
     pub fn is_coming_to(&self, id: ParcelId, now: Moment) -> bool {
         now < self.brisk_until
-            && (self.lane.has_offered(id) || self.fresh.contains(&id) || self.main.has_offered(id))
+            && (self.has_offered(id)
+                || self.fresh.contains(&id)
+                || self.large.contains(&(None, id)))
     }
 
     /// Returns the parcels of the check that has been answered.
@@ -189,34 +211,18 @@ impl Route {
             && let Some(id) = self.lone.pop_first().or(self.fresh.first().copied())
         {
             self.fresh.remove(&id);
-            // A lost offer may outlive its parcel, or have been answered by another way.
-            let Some(parcel) =
-                parcels.get(&id).filter(|parcel| parcel.answers.holding & self.bit == 0)
-            else {
-                continue;
-            };
-            let link =
-                if self.has_lane() { &mut self.lane } else { self.main_for_new_parcel(id, now) };
-            if !link.has_offered(id) {
-                link.offer((id, &parcel.contents), true, outbox, now);
-                stats.offers += 1;
-            }
+            self.offer_unless_large((id, None), parcels, stats, outbox, now);
         }
         self.lane.send_batch(outbox);
         self.main.send_batch(outbox);
         while self.next_repeat_at() <= now {
-            let may_offer = !self.to_offer.is_empty() && self.waste.solvent_at() <= now;
-            self.is_checks_turn = !(self.to_ask.is_empty() || self.is_checks_turn && may_offer);
+            let may_offer = self.to_offer.due_at() <= now;
+            let may_ask = !self.to_ask.is_empty() && self.window.resume_at <= now;
+            self.is_checks_turn = may_ask && !(self.is_checks_turn && may_offer);
             if self.is_checks_turn {
                 stats.asks += self.check(parcels, outbox, now);
-            } else if let Some((id, ())) = self
-                .to_offer
-                .pop(|id, ()| parcels.get(&id).map_or(0, |parcel| parcel.contents.cost_bytes()))
-                && let Some(parcel) = parcels.get(&id)
-                && !self.main.has_offered(id)
-            {
-                self.main.offer((id, &parcel.contents), false, outbox, now);
-                stats.offers += 1;
+            } else if let Some((id, prospect)) = self.to_offer.pop(parcels, now) {
+                self.offer_unless_large((id, Some(prospect)), parcels, stats, outbox, now);
             }
         }
         if self.window.begins_test(now) {
@@ -230,6 +236,32 @@ impl Route {
         }
         self.main.review(outbox, now);
         self.lane.review(outbox, now);
+    }
+
+    /// Sends one large parcel, and returns whether it has. A builder that has fallen silent gets no turn.
+    pub fn send_large(
+        &mut self,
+        (parcels, uplink): (&Parcels, &mut Uplink),
+        outbox: &mut Outbox,
+        now: Moment,
+    ) -> bool {
+        if self.large.is_empty()
+            || !self.main.is_up()
+            || [&self.main, &self.lane].iter().any(|link| link.has_stalled_for(uplink.hold, now))
+        {
+            return false;
+        }
+        while let Some((prospect, id)) = self.next_large(uplink.turn_after(), now) {
+            self.withdraw(id);
+            if let Some(contents) = self.lacked(id, parcels).filter(|_| !self.has_offered(id)) {
+                self.offer((id, contents), prospect, outbox, now);
+                self.lane.send_batch(outbox);
+                self.main.send_batch(outbox);
+                uplink.note_offer(self.bit, id, contents.cost_bytes(), now);
+                return true;
+            }
+        }
+        false
     }
 
     pub fn poll_timeout(&self) -> Moment {
@@ -259,7 +291,8 @@ impl Route {
     fn has_room_for_new_parcel(&self, now: Moment) -> bool {
         // A builder that refuses much of what we send reads us slowly. So less is kept in
         // flight, or the best parcels would queue behind the rest.
-        let most_bytes = if now < self.waste.solvent_at() { WINDOW_BYTES } else { LANE_BYTES };
+        let most_bytes =
+            if now < self.to_offer.solvent_at(Prospect::Good) { WINDOW_BYTES } else { LANE_BYTES };
         let most_bytes = most_bytes + if self.lone.is_empty() { 0 } else { LONE_BYTES };
         if !self.has_lane() {
             // Where each message waits for its turn, a check finds sixteen times as fast what gossip has not brought.
@@ -280,17 +313,87 @@ impl Route {
     }
 
     fn next_repeat_at(&self) -> Moment {
-        if self.main.unanswered() - self.main.new_parcels >= self.window.size()
-            || self.main.repeated_bytes >= WINDOW_BYTES
-        {
-            Moment::NEVER
-        } else if !self.to_ask.is_empty() {
-            self.window.resume_at
-        } else if !self.to_offer.is_empty() {
-            self.window.resume_at.max(self.waste.solvent_at())
-        } else {
-            Moment::NEVER
+        let due_at = if self.to_ask.is_empty() { self.to_offer.due_at() } else { Moment::START };
+        let good_at = match self.to_offer.has_any(Prospect::Good) {
+            true => self.to_offer.solvent_at(Prospect::Good).max(self.room_at(Prospect::Good)),
+            false => Moment::NEVER,
+        };
+        due_at.max(self.room_at(Prospect::Poor)).min(good_at)
+    }
+
+    /// When the main link has room for a repeat.
+    fn room_at(&self, prospect: Prospect) -> Moment {
+        let is_full = self.main.unanswered() - self.main.new_parcels >= self.window.size()
+            || self.main.repeated_bytes >= WINDOW_BYTES;
+        match prospect {
+            _ if is_full => Moment::NEVER,
+            Prospect::Good if !self.has_wasted_hint => Moment::START,
+            _ => self.window.resume_at,
         }
+    }
+
+    fn offer_unless_large(
+        &mut self,
+        (id, prospect): (ParcelId, Option<Prospect>),
+        parcels: &Parcels,
+        stats: &mut CourierStats,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) {
+        let Some(contents) = self.lacked(id, parcels) else { return };
+        if contents.cost_bytes() <= LARGE_BYTES {
+            stats.offers += u64::from(self.offer((id, contents), prospect, outbox, now));
+        } else if !self.has_offered(id) {
+            self.large.insert((prospect, id));
+        }
+    }
+
+    /// A lost offer may outlive its parcel, or have been answered by another way.
+    fn lacked<'a>(&self, id: ParcelId, parcels: &'a Parcels) -> Option<&'a Contents> {
+        let parcel = parcels.get(&id).filter(|parcel| parcel.answers.holding & self.bit == 0)?;
+        Some(&parcel.contents)
+    }
+
+    fn has_offered(&self, id: ParcelId) -> bool {
+        self.lane.has_offered(id) || self.main.has_offered(id)
+    }
+
+    /// Returns false if that offer is unanswered already.
+    fn offer(
+        &mut self,
+        parcel @ (id, _): (ParcelId, &Contents),
+        prospect: Option<Prospect>,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) -> bool {
+        let link = match prospect {
+            Some(_) => &mut self.main,
+            None if self.has_lane() => &mut self.lane,
+            None => self.main_for_new_parcel(id, now),
+        };
+        let is_new = !link.has_offered(id);
+        if is_new {
+            link.offer(parcel, prospect, outbox, now);
+        }
+        is_new
+    }
+
+    /// Of the large parcels with the best prospect that there is room for, the first after `after`, or else the best.
+    fn next_large(
+        &self,
+        after: Option<ParcelId>,
+        now: Moment,
+    ) -> Option<(Option<Prospect>, ParcelId)> {
+        let has_room = |prospect: &Option<Prospect>| match prospect {
+            None => self.has_room_for_new_parcel(now),
+            Some(it) => self.room_at(*it).max(self.to_offer.solvent_at(*it)) <= now,
+        };
+        [None].into_iter().chain(Prospect::ALL.map(Some)).filter(has_room).find_map(|prospect| {
+            let from =
+                |id| self.large.range((prospect, id)..).take_while(move |it| it.0 == prospect);
+            let later = after.and_then(|after| from(after).find(|it| it.1 != after));
+            later.or_else(|| from(ParcelId::BEST).next()).copied()
+        })
     }
 
     /// Asks after the next few parcels, and returns how many. One that cannot be asked after is offered instead.
@@ -302,7 +405,7 @@ impl Route {
         {
             let Some(parcel) = parcels.get(&id) else { continue };
             let Some(question) = Question::new(id, &parcel.contents.txs) else {
-                self.to_offer.insert(id, ());
+                self.to_offer.insert(id, Prospect::Unknown);
                 continue;
             };
             names += question.names.len();

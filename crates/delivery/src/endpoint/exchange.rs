@@ -1,7 +1,8 @@
 //! A builder's part in carrying: it signs for what carriers bring, and passes it on to the other builders.
 //!
-//! A pooled parcel goes on whole, the first time. So do a few that were outbid, since the others may take them, or owe
-//! a quote. Of anything else the others are only asked whether they hold it, so neither junk nor replays are multiplied.
+//! A pooled parcel goes on whole, the first time. So do a few that were outbid or come again, since the others may
+//! take them, or owe a quote. Of anything else the others are only asked whether they hold it, so
+//! neither junk nor replays are multiplied.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,8 +27,8 @@ const PASSED_NAME_OPS: u64 = 8;
 /// The parcels that are passed on, in bytes a second and at once: this much of packages, and as much of
 /// payments. It bounds what a bump loop makes us send. The rest are left to their senders and to gossip.
 const PASSED_BYTES: (u64, u64) = (4 << 20, 16 << 20);
-/// The same for parcels that were outbid. Nobody has paid for those, so this is all the free relay that there is.
-const OUTBID_BYTES: (u64, u64) = (64 << 10, 256 << 10);
+/// The same for parcels that were outbid, or come again. Nobody has paid for those, so this is all the free relay that there is.
+const UNPAID_BYTES: (u64, u64) = (64 << 10, 256 << 10);
 /// The least time between the batches of all that is not urgent.
 const BATCH: Duration = Duration::from_millis(50);
 
@@ -35,7 +36,7 @@ pub(crate) struct Exchange {
     pub signer: Signer,
     own: BuilderSet,
     passed: [Budget; 2],
-    outbid: Budget,
+    unpaid: Budget,
     batch: Vec<(LinkId, Message)>,
     next_batch_at: Moment,
     pub passed_on: u64,
@@ -46,7 +47,7 @@ pub(crate) struct Exchange {
 #[derive(Clone, Copy)]
 enum Ground {
     New,
-    Outbid,
+    Unpaid,
 }
 
 impl Exchange {
@@ -55,7 +56,7 @@ impl Exchange {
             own: ferro_relay::heartbeats::bit_of(key.index()),
             signer: Signer::new(key, epoch),
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),
-            outbid: Budget::new(OUTBID_BYTES.0, OUTBID_BYTES.1, now),
+            unpaid: Budget::new(UNPAID_BYTES.0, UNPAID_BYTES.1, now),
             batch: Vec::new(),
             next_batch_at: now,
             passed_on: 0,
@@ -102,13 +103,11 @@ impl Exchange {
                     &request,
                     [(key, found(judge.holds(watch(key), &childless, cx)))],
                 );
-                return self.tell_others(
-                    link,
-                    *request,
-                    is_first.then_some(Ground::New),
-                    neighbours,
-                    cx,
-                );
+                // What is sent again for the others alone is lacking there, or owed a quote.
+                let is_for_others = request.rank > 0 && request.wanted & self.own == 0;
+                let ground =
+                    is_first.then_some(Ground::New).or(is_for_others.then_some(Ground::Unpaid));
+                return self.tell_others(link, *request, ground, neighbours, cx);
             }
             Body::Questions(_) if request.wanted & self.own == 0 => {}
             // Late answers bring renewals, which would make them later still. Their source will ask again.
@@ -150,7 +149,7 @@ impl Exchange {
             self.signer.subscribe((link, &request), true, watches, cx.now);
             Some(Ground::New)
         } else {
-            (is_outbid && request.rank > 0).then_some(Ground::Outbid)
+            (is_outbid && request.rank > 0).then_some(Ground::Unpaid)
         };
         self.answer(link, &request, [(key, finding)]);
         self.tell_others(link, *request, ground, neighbours, cx);
@@ -175,7 +174,7 @@ impl Exchange {
                     *txs = Arc::from(cx.pool.sendable(txs, false, cx.view));
                     &mut self.passed[usize::from(request.is_urgent)]
                 }
-                Ground::Outbid => &mut self.outbid,
+                Ground::Unpaid => &mut self.unpaid,
             };
             let (is_left, bytes) = (!txs.is_empty(), request_bytes(&request.body));
             if is_left && bytes <= MAX_REQUEST_BYTES && budget.try_spend(copies * bytes, cx.now) {

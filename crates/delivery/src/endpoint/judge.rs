@@ -15,7 +15,7 @@ use crate::Context;
 
 /// The most childless members of an offer, and the most transactions in its way that are watched. No package has
 /// more, and a pin of 64 fits. Without this bound, each of thousands of links could have 512 kept for one request.
-pub(super) const MAX_TXIDS: usize = 64;
+pub(crate) const MAX_TXIDS: usize = 64;
 /// Looking for one transaction in the pool and the chain, or setting and ending a watch on one, in the intake's operations.
 const TXID_OPS: u64 = 100;
 /// Looking for one in the pool alone, with a watch that mostly is there already.

@@ -11,10 +11,11 @@ use crate::Context;
 use crate::builders::missing;
 use crate::contents::request_bytes;
 use crate::parcel::Parcel;
+use crate::refusals::Prospect;
 
 /// First sends, in bytes a second and at once. Urgent parcels have this much, and so have the others.
 pub(super) const FIRST_BYTES: (u64, u64) = (1 << 20, 4 << 20);
-/// The same for retries. It keeps them from feeding the overload that makes answers late.
+/// The same for retries of each prospect. It keeps them from feeding the overload that makes answers late.
 pub(super) const RETRY_BYTES: [(u64, u64); 2] = [(16 << 10, 128 << 10), (128 << 10, 1 << 20)];
 /// The transactions that questions name.
 pub(super) const QUESTIONS: (u64, u64) = (2_000, 512);
@@ -64,14 +65,15 @@ impl Sender {
     }
 
     /// A flooded builder reads a courier without credit so late that it may never earn any. So a new package does
-    /// not wait for that to happen again.
+    /// not wait for that to happen again, unless the way through carriers is slow too.
     pub(super) fn bypass_slow_links(
         &mut self,
         id: ParcelId,
         lacking: BuilderSet,
         cx: &mut Context<'_>,
     ) {
-        let wanted = missing(self.builders.ready(cx.now), lacking & self.courier.slow(cx.now));
+        let slow = lacking & self.courier.slow(cx.now);
+        let wanted = missing(self.builders.ready(cx.now), slow & !self.silences.among(slow));
         if wanted != 0 {
             self.send_again(id, wanted, &self.neighbours.for_package(cx.routes), cx);
         }
@@ -97,11 +99,13 @@ impl Sender {
     ) -> bool {
         let urgency = usize::from(self.parcels[&id].is_urgent);
         // Half of the budget is kept for the parcels that builders are known to lack.
-        if self.retries[urgency].left(cx.now) <= RETRY_BYTES[urgency].1 / 2 {
+        if self.retries[Prospect::Good as usize][urgency].left(cx.now) <= RETRY_BYTES[urgency].1 / 2
+        {
             return false;
         }
         let request = Request { turn: self.rng.random(), ..self.offer(id, wanted) };
-        let is_sent = send(&request, links, &mut self.retries[urgency], cx);
+        let is_sent =
+            send(&request, links, &mut self.retries[Prospect::Good as usize][urgency], cx);
         self.stats.retries += u64::from(is_sent);
         is_sent
     }
@@ -113,12 +117,16 @@ impl Sender {
     }
 
     pub(super) fn resend_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
-        add(&mut self.lacked[usize::from(self.parcels[&id].is_urgent)], id, builders);
+        let parcel = &self.parcels[&id];
+        for (prospect, builders) in parcel.answers.refusals.prospects(builders) {
+            add(&mut self.lacked[prospect as usize][usize::from(parcel.is_urgent)], id, builders);
+        }
     }
 
     /// When the budgets next allow any of those.
     pub(super) fn carrying_at(&self) -> Moment {
-        let lacked = self.lacked.iter().map(FairQueue::len).zip(&self.retries);
+        let lacked =
+            self.lacked.iter().flatten().map(FairQueue::len).zip(self.retries.as_flattened());
         let queues = lacked.chain([(self.asking.len(), &self.questions)]);
         let waiting = queues.filter(|(len, _)| *len > 0);
         waiting.map(|(_, budget)| budget.solvent_at()).fold(Moment::NEVER, Moment::min)
@@ -126,13 +134,13 @@ impl Sender {
 
     /// Sends the parcels that builders lack, and then questions, as far as the budgets allow.
     pub(super) fn carry_queued(&mut self, cx: &mut Context<'_>) {
-        for urgency in [1, 0] {
-            while self.retries[urgency].solvent_at() <= cx.now
-                && let Some((id, wanted)) =
-                    self.lacked[urgency].pop(|id, _| self.parcels[&id].contents.cost_bytes())
+        for (prospect, urgency) in (0..Prospect::ALL.len()).flat_map(|it| [(it, 1), (it, 0)]) {
+            while self.retries[prospect][urgency].solvent_at() <= cx.now
+                && let Some((id, wanted)) = self.lacked[prospect][urgency]
+                    .pop(|id, _| self.parcels[&id].contents.cost_bytes())
             {
                 let request = self.offer(id, wanted);
-                self.retries[urgency].spend(request_bytes(&request.body), cx.now);
+                self.retries[prospect][urgency].spend(request_bytes(&request.body), cx.now);
                 self.stats.retries += 1;
                 self.send_by_one(request, cx);
                 let attempt = self.expect(id, wanted, None, cx.now);

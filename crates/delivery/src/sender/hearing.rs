@@ -1,6 +1,5 @@
 //! What the builders say, on the courier's links, through carriers and in their heartbeats.
 
-use ferro_pool::Reason;
 use ferro_relay::childless;
 use ferro_relay::heartbeats::{ReceivedBeat, bit_of};
 use ferro_wire::carry::{Finding, Statement, digest_of};
@@ -11,10 +10,11 @@ use super::{News, Sender};
 use crate::Context;
 use crate::courier::Heard;
 use crate::parcel::Answers;
+use crate::refusals::Prospect;
 use crate::vouching::LIFE;
 
-/// The refusals that are kept, each of up to 4 kB. Beyond that only packages' are, and those up to twice as many.
-const MAX_REFUSALS: usize = 32_768;
+/// The memory for refusals' texts and long lists of conflicts. Beyond it only packages' are kept, up to twice as much.
+const REFUSAL_BYTES: usize = 32 << 20;
 /// The refused parcels that a builder's new tip or lower floor has sent to it at once. The others wait for a round.
 const RETRIED_AT_ONCE: usize = 128;
 
@@ -121,16 +121,17 @@ impl Sender {
         if changes.has_restarted {
             self.vouchings[usize::from(builder)].signed = Default::default();
         }
+        if changes.is_newly_ready {
+            self.courier.handle_return(bit);
+            self.silences.end(bit);
+        }
         // A floor that only decays is left to the rounds.
         let floor = Priority::from(beat.status.report.floor);
         if changes.is_newly_ready || floor.0 < changes.old_floor.0 - changes.old_floor.0 / 8 {
             self.timers.hurried |= bit;
         }
         let has_refused = |id: &&ParcelId, is_for_floor: bool| {
-            let answers = &self.parcels[*id].answers;
-            answers.refusing(|refusal, _| (refusal.reason == Reason::MempoolMinFee) == is_for_floor)
-                & bit
-                != 0
+            self.parcels[*id].answers.refusals.by(|it| it.is_for_floor() == is_for_floor) & bit != 0
         };
         let below = self.refused.range(ParcelId { priority: changes.old_floor, serial: 0 }..);
         let lifted = below.take_while(|id| id.priority > floor).take(RETRIED_AT_ONCE);
@@ -153,26 +154,19 @@ impl Sender {
         }
     }
 
-    /// Changes a parcel's answers, and keeps the count of refusals.
+    /// Changes a parcel's answers, and keeps the account of refusals.
     pub(super) fn change_answers<T>(
         &mut self,
         id: ParcelId,
         change: impl FnOnce(&mut Answers) -> T,
     ) -> T {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
-        let (before, outdated) = (parcel.answers.refusals.len(), parcel.answers.outdated.len());
-        let (outcome, refusals) = (change(&mut parcel.answers), &mut parcel.answers.refusals);
-        self.refusals = self.refusals + parcel.answers.outdated.len() - outdated;
-        if self.refusals >= MAX_REFUSALS << u8::from(parcel.is_package) {
-            refusals.truncate(before);
-        }
-        if refusals.len() != before {
-            self.refusals = self.refusals + refusals.len() - before;
-            _ = if refusals.is_empty() {
-                self.refused.remove(&id)
-            } else {
-                self.refused.insert(id)
-            };
+        let is_refused = |answers: &Answers| answers.refusals.current().next().is_some();
+        let (was_refused, bytes) = (is_refused(&parcel.answers), parcel.answers.refusals.bytes());
+        let outcome = change(&mut parcel.answers);
+        self.refusal_bytes = self.refusal_bytes + parcel.answers.refusals.bytes() - bytes;
+        if was_refused != is_refused(&parcel.answers) {
+            _ = if was_refused { self.refused.remove(&id) } else { self.refused.insert(id) };
         }
         outcome
     }
@@ -187,10 +181,9 @@ impl Sender {
             }
             return;
         }
-        if finding == Finding::Lacking
-            && was_held
-            && parcel.answered(bit, &self.vouchings, now)[1] != 0
-        {
+        let (is_lacking, is_lost) = (finding == Finding::Lacking, finding == Finding::Lost);
+        let was_watched = is_lacking && parcel.answered(bit, &self.vouchings, now)[1] != 0;
+        if was_held && was_watched {
             // One loss that brought no notice casts doubt on all.
             let vouchings = &mut self.vouchings[usize::from(builder)];
             let signed = carrier.map(|_| &mut vouchings.signed[usize::from(is_package)]);
@@ -211,9 +204,12 @@ impl Sender {
             }
             _ => None,
         };
-        let (is_lacking, is_lost) = (finding == Finding::Lacking, finding == Finding::Lost);
+        let has_room = self.refusal_bytes < REFUSAL_BYTES << u8::from(is_package);
         if self.change_answers(id, |answers| {
-            answers.note(builder, (tick, carrier.is_some()), finding, at)
+            if is_lacking && !was_watched {
+                answers.refusals.doubt(bit, Prospect::Unknown);
+            }
+            answers.note(builder, (tick, carrier.is_some()), finding, has_room, at)
         }) {
             self.news.extend(news);
         }

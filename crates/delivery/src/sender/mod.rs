@@ -8,11 +8,12 @@
 //! | At last | | the courier, to those builders alone |
 //!
 //! This file takes parcels in and lets them go. `hearing` takes the builders' answers, `steps` has the timers,
-//! `carried` makes the requests to carriers, and `receipts` tells wallets.
+//! `silences` spares slow builders, `carried` makes the requests to carriers, and `receipts` tells wallets.
 
 mod carried;
 mod hearing;
 mod receipts;
+mod silences;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -30,10 +31,12 @@ use rand_chacha::ChaCha8Rng;
 
 use self::carried::{Asker, FIRST_BYTES, QUESTIONS, RETRY_BYTES};
 pub use self::receipts::{BuilderRefusal, News, Receipts};
+use self::silences::Silences;
 use self::steps::{DOUBTFUL_PAYMENTS, LEAST_WAITS, Timers};
 use crate::builders::Builders;
 use crate::neighbours::Neighbours;
 use crate::parcel::{Parcel, Parcels, Vouchings};
+use crate::refusals::Prospect;
 use crate::{Contents, Context, Courier};
 
 /// How long a parcel that has confirmed is kept for a builder that has not answered.
@@ -50,9 +53,9 @@ pub(crate) struct Sender {
     by_key: ShardedMap<Key, ParcelId>,
     /// By the builders' positions.
     vouchings: Vec<Vouchings>,
-    /// The parcels that have refusals, and how many those are.
+    /// The parcels that have refusals, and the memory of their texts.
     refused: BTreeSet<ParcelId>,
-    refusals: usize,
+    refusal_bytes: usize,
     /// The parcels that have confirmed and may still be kept, oldest first, with their sizes and when each goes.
     confirmed: VecDeque<(ParcelId, u64, Moment)>,
     confirmed_bytes: u64,
@@ -62,14 +65,15 @@ pub(crate) struct Sender {
     noticed: BTreeMap<ParcelId, BuilderSet>,
     /// What waits for a carrier: questions, by whether they are renewals, and parcels that builders lack.
     asking: FairQueue<(bool, ParcelId), BuilderSet>,
-    lacked: [FairQueue<ParcelId, BuilderSet>; 2],
+    lacked: [[FairQueue<ParcelId, BuilderSet>; 2]; Prospect::ALL.len()],
     timers: Timers,
+    silences: Silences,
     /// For payments and for packages, which must not be tied to each other.
     askers: [Asker; 2],
     /// How long most builders have lately taken to answer. This pair and the others are for the patient and the urgent.
     lags: [Duration; 2],
     first: [Budget; 2],
-    retries: [Budget; 2],
+    retries: [[Budget; 2]; Prospect::ALL.len()],
     questions: Budget,
     doubtful_payments: Budget,
     /// A member of each package that has lately come in no batch.
@@ -117,13 +121,14 @@ impl Sender {
         Self {
             courier,
             vouchings: vec![Vouchings::default(); builders.ids.len()],
+            silences: Silences::new(builders.ids.len()),
             builders,
             neighbours: Neighbours::default(),
             permissions,
             parcels: Parcels::new(),
             by_key: ShardedMap::new(rng.random()),
             refused: BTreeSet::new(),
-            refusals: 0,
+            refusal_bytes: 0,
             confirmed: VecDeque::new(),
             confirmed_bytes: 0,
             due: BTreeSet::new(),
@@ -134,7 +139,7 @@ impl Sender {
             askers: Default::default(),
             lags: Default::default(),
             first: [FIRST_BYTES; 2].map(budget),
-            retries: RETRY_BYTES.map(budget),
+            retries: Prospect::ALL.map(|_| RETRY_BYTES.map(budget)),
             questions: budget(QUESTIONS),
             doubtful_payments: budget(DOUBTFUL_PAYMENTS),
             lone: Generations::default(),
@@ -212,10 +217,11 @@ impl Sender {
         }
     }
 
-    /// A parcel has confirmed on our chain. It is kept only for the courier's builders that have not answered.
+    /// A parcel has confirmed on our chain. It is kept only for the courier's builders that may yet take it.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
         let Some(parcel) = self.parcels.get_mut(&id) else { return };
-        let decided = parcel.answers.holding | parcel.answers.refusing(|_, _| true);
+        let decided =
+            parcel.answers.holding | parcel.answers.refusals.by(|it| !it.depends_on_tip());
         parcel.direct &= !parcel.answered(parcel.direct & decided, &self.vouchings, now)[0];
         if parcel.direct == 0 {
             return self.forget(id);
@@ -257,7 +263,7 @@ impl Sender {
         if let Some(old) = self.parcels.get_mut(&id).filter(|old| old.contents != contents) {
             old.answers.given = old.answers.holding;
             if contents.txs.iter().all(|tx| old.contents.txs.contains(tx)) {
-                self.change_answers(id, |answers| answers.outdated.append(&mut answers.refusals));
+                self.change_answers(id, |answers| answers.refusals.outdate());
             } else {
                 self.clear(id);
             }
@@ -283,7 +289,7 @@ impl Sender {
         self.end_attempt(id);
         self.change_answers(id, std::mem::take);
         self.noticed.remove(&id);
-        self.lacked.iter_mut().for_each(|queue| _ = queue.remove(id));
+        self.lacked.iter_mut().flatten().for_each(|queue| _ = queue.remove(id));
         _ = [false, true].map(|is_renewal| self.asking.remove((is_renewal, id)));
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         parcel.is_told = false;

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ferro_chain::Txid;
-use ferro_pool::{Reason, Refusal};
+use ferro_pool::Refusal;
 use ferro_relay::childless;
 use ferro_relay::heartbeats::bit_of;
-use ferro_wire::courier::ParcelId;
+use ferro_wire::courier::{BuilderSet, ParcelId};
 use ferro_wire::{Moment, NodeId};
 
 use super::Sender;
@@ -56,27 +56,23 @@ impl Sender {
         let Some(parcel) = self.parcels.get(&id) else { return Receipts::default() };
         let [counting, _] = parcel.answered(self.builders.others, &self.vouchings, now);
         let kept_out = !self.builders.taking(parcel.priority, now);
-        let refusing = parcel.answers.refusals.iter().filter(|(builder, refusal, at)| {
-            let is_borne_out =
-                refusal.reason == Reason::MempoolMinFee && kept_out & bit_of(*builder) != 0;
-            counting & bit_of(*builder) != 0 && (now - *at <= LIFE || is_borne_out)
+        let refusing = parcel.answers.refusals.current().filter(|it| {
+            let is_borne_out = it.is_for_floor() && kept_out & bit_of(it.builder) != 0;
+            counting & bit_of(it.builder) != 0 && (now - it.at <= LIFE || is_borne_out)
         });
         Receipts {
             holding: (counting & parcel.answers.holding).count_ones() as usize,
-            refusing: refusing
-                .map(|(builder, refusal, _)| (self.id_of(*builder), (**refusal).clone()))
-                .collect(),
+            refusing: refusing.map(|it| (self.id_of(it.builder), it.refusal())).collect(),
         }
     }
 
     /// The builders whose last answer about a parcel was a refusal, however long ago.
     pub fn refusals(&self, id: ParcelId, now: Moment) -> Vec<BuilderRefusal> {
         let answers = self.parcels.get(&id).into_iter().map(|parcel| &parcel.answers);
-        let all = answers.flat_map(|answers| answers.outdated.iter().chain(&answers.refusals));
-        let shown = all.map(|(builder, refusal, at)| BuilderRefusal {
-            builder: self.id_of(*builder),
-            refusal: (**refusal).clone(),
-            age: now - *at,
+        let shown = answers.flat_map(|answers| answers.refusals.all()).map(|it| BuilderRefusal {
+            builder: self.id_of(it.builder),
+            refusal: it.refusal(),
+            age: now - it.at,
         });
         shown.collect()
     }
@@ -88,8 +84,8 @@ impl Sender {
             .values()
             .filter(|parcel| parcel.is_package && !parcel.is_confirmed)
             .take(count);
-        best.filter(|parcel| 2 * self.holding(parcel, now) < self.courier.reach.count_ones())
-            .count()
+        let reach = self.courier.reach;
+        best.filter(|parcel| 2 * self.holding(parcel, reach, now) < reach.count_ones()).count()
     }
 
     /// Tells a package's wallet if it has become delivered.
@@ -108,10 +104,11 @@ impl Sender {
     fn is_delivered(&self, parcel: &Parcel, now: Moment) -> bool {
         let all = if self.courier.reach == 0 { self.builders.others } else { self.courier.reach };
         let enough = (all.count_ones() * 95).div_ceil(100);
-        parcel.answers.holding.count_ones() >= enough && self.holding(parcel, now) >= enough
+        (parcel.answers.holding & all).count_ones() >= enough
+            && self.holding(parcel, all, now) >= enough
     }
 
-    fn holding(&self, parcel: &Parcel, now: Moment) -> u32 {
-        parcel.answered(parcel.answers.holding, &self.vouchings, now)[0].count_ones()
+    fn holding(&self, parcel: &Parcel, among: BuilderSet, now: Moment) -> u32 {
+        parcel.answered(parcel.answers.holding & among, &self.vouchings, now)[0].count_ones()
     }
 }

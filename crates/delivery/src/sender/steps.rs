@@ -7,15 +7,17 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use ferro_pool::{Pool, Reason};
+use ferro_pool::Pool;
 use ferro_relay::heartbeats::bit_of;
 use ferro_wire::courier::{BuilderSet, ParcelId};
 use ferro_wire::{LinkId, Moment};
 use rand::Rng;
 
 use super::Sender;
+use super::silences::FollowUp;
 use crate::builders::missing;
 use crate::parcel::{Answers, Attempt};
+use crate::refusals::{Prospect, Refused};
 use crate::{Context, Courier};
 
 /// The least that answers are waited for, for a patient parcel and for an urgent one, and the most. In between
@@ -42,6 +44,8 @@ const UNREACHED: Duration = Duration::from_secs(7);
 /// What a package pays changes with its relatives. So each round offers this many that floors seem to keep out,
 /// and any other after this long.
 const LONG_SHOTS: (usize, Duration) = (16, Duration::from_secs(60));
+/// A parcel with a poor prospect is repeated to one builder no faster than this, in bytes a second, or than a long shot.
+const POOR_BYTES: u32 = 4 << 10;
 /// The parcels that a round asks after in turn, on average.
 const IN_TURN: u64 = 2;
 /// The attempts that one turn looks at, and the parcels that it takes a round through.
@@ -129,19 +133,29 @@ impl Sender {
         self.ask_by_carrier(id, carried & running & !unreached | missing(running, unreached));
     }
 
-    /// Sends a parcel to those of these builders that may take it. Returns the others.
+    /// Sends a parcel to those of these builders that may take it. Returns those that are not expected to.
     pub(super) fn mend(&mut self, id: ParcelId, builders: BuilderSet, now: Moment) -> BuilderSet {
         let parcel = &self.parcels[&id];
         // A package's wallet wants the quote too.
-        let quoted = parcel.answers.refusing(|_, at| now - at < LONG_SHOTS.1);
+        let quoted = parcel.answers.refusals.by(|it| now - it.at < LONG_SHOTS.1);
         let wanting = self.builders.taking(parcel.priority, now)
             | if parcel.is_package { !quoted } else { 0 };
         // A builder that goes on lacking it is left to the timer, or it could have the parcel sent without end.
         let resent = parcel.attempt.as_ref().map_or(0, |attempt| attempt.resent);
-        let [direct, carried] = self.ways(id, builders & wanting, now);
-        self.courier.offer_again(id, direct);
-        self.resend_by_carrier(id, carried & !resent);
-        builders & !wanting
+        let rest =
+            (Duration::from_secs(parcel.contents.cost_bytes()) / POOR_BYTES).min(LONG_SHOTS.1);
+        let poor = parcel.answers.refusals.by(|it| it.prospect == Prospect::Poor);
+        let resting = poor & parcel.answers.refusals.by(|it| now - it.at < rest);
+        let [direct, carried] = self.ways(id, builders & wanting & !resting, now);
+        self.offer_again(id, [direct, carried & !resent]);
+        builders & (!wanting | poor)
+    }
+
+    fn offer_again(&mut self, id: ParcelId, [direct, carried]: [BuilderSet; 2]) {
+        for (prospect, builders) in self.parcels[&id].answers.refusals.prospects(direct) {
+            self.courier.offer_again(id, builders, prospect);
+        }
+        self.resend_by_carrier(id, carried);
     }
 
     /// Sends a parcel to one builder as if for the first time.
@@ -199,7 +213,7 @@ impl Sender {
     ) {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         if parcel.is_confirmed {
-            parcel.direct &= !builder;
+            parcel.direct &= !builder | parcel.answers.refusals.by(Refused::depends_on_tip);
             return if parcel.direct == 0 {
                 self.forget(id)
             };
@@ -208,16 +222,19 @@ impl Sender {
         else {
             return;
         };
+        let took = now - attempt.began_at;
+        if !attempt.is_pursued && took <= SLOW {
+            self.silences.end(builder);
+        }
         // A retry that works costs little, or a fallen floor would let payments in slowly.
         if attempt.resent == builder && parcel.answers.holding & builder != 0 {
-            self.retries[usize::from(parcel.is_urgent)]
+            self.retries[Prospect::Good as usize][usize::from(parcel.is_urgent)]
                 .refund(parcel.contents.cost_bytes() * 7 / 8);
         }
         (attempt.silent, attempt.resent) = (attempt.silent & !builder, attempt.resent & !builder);
         if attempt.answers_left == 1 {
             let lag = &mut self.lags[usize::from(parcel.is_urgent && parcel.is_new)];
-            *lag =
-                (7 * *lag + if attempt.retries == 0 { now - attempt.began_at } else { *lag }) / 8;
+            *lag = (7 * *lag + if attempt.is_pursued { *lag } else { took.min(LONGEST_WAIT) }) / 8;
             if let Some(link) = carrier {
                 self.neighbours.note_success(
                     link,
@@ -304,6 +321,7 @@ impl Sender {
                 self.timers.rest_ends_at = now + REST;
                 return;
             };
+            self.change_answers(id, |answers| answers.refusals.doubt(builders, Prospect::Good));
             let kept_out = self.mend(id, builders & !self.parcels[&id].answers.holding, now);
             self.ask(id, kept_out, now);
         }
@@ -356,7 +374,7 @@ impl Sender {
                 if parcel.is_package && absent & !taking != 0 {
                     round.long_shots += 1;
                     let is_due = |at| round.long_shots <= LONG_SHOTS.0 || now - at >= LONG_SHOTS.1;
-                    offered = absent & !taking & answers.refusing(|_, at| is_due(at));
+                    offered = absent & !taking & answers.refusals.by(|it| is_due(it.at));
                 }
             }
             found.extend((asked | offered != 0).then_some((id, asked, offered)));
@@ -366,13 +384,11 @@ impl Sender {
         }
         for (id, asked, offered) in found {
             self.ask(id, asked & !offered, now);
-            self.courier.offer_again(id, self.ways(id, offered, now)[0]);
+            self.courier.offer_again(id, self.ways(id, offered, now)[0], Prospect::Poor);
             self.review_delivery(id, now);
         }
         for (id, builders) in outdated {
-            let [direct, carried] = self.ways(id, builders, now);
-            self.courier.offer_again(id, direct);
-            self.resend_by_carrier(id, carried);
+            self.offer_again(id, self.ways(id, builders, now));
         }
         let is_over = round.last.is_none_or(|last| self.parcels.keys().next_back() <= Some(&last));
         self.timers.round = (!is_over).then_some(round);
@@ -380,17 +396,10 @@ impl Sender {
 
     /// The builders that have refused a parcel for something that their latest block may have changed.
     fn refused_on_old_tips(&self, answers: &Answers, now: Moment) -> BuilderSet {
-        let refusals = answers.refusals.iter().chain(&answers.outdated);
-        let old = refusals.filter(|(builder, refusal, at)| {
-            matches!(
-                refusal.reason,
-                Reason::MissingInputs
-                    | Reason::NonFinal
-                    | Reason::NonBip68Final
-                    | Reason::PrematureCoinbaseSpend
-            ) && self.builders.has_just_moved(*builder, *at, now)
+        let old = answers.refusals.all().filter(|it| {
+            it.depends_on_tip() && self.builders.has_just_moved(it.builder, it.at, now)
         });
-        old.fold(0, |all, (builder, ..)| all | bit_of(*builder))
+        old.map(|it| bit_of(it.builder)).sum()
     }
 
     fn begin_round(&mut self, now: Moment) -> Option<Round> {
@@ -439,7 +448,9 @@ impl Sender {
         if is_unheard && 2 * missing.count_ones() > expected.count_ones() {
             self.timers.unanswered_until = now + 2 * ROUND[1];
             let are_unreached = self.builders.unreached(missing, attempt.began_at) == missing;
-            if are_unreached {
+            // Builders that are known to be slow must be silent for longer, since wide requests cost them more.
+            let are_gone = self.builders.unreached(missing, now.earlier_by(UNREACHED)) == missing;
+            if are_unreached && (are_gone || !self.is_slow()) {
                 self.timers.unreached_until = self.timers.unanswered_until;
             }
             // One that reaches some builders is kept while nothing reaches the others.
@@ -456,6 +467,14 @@ impl Sender {
             let lag = &mut self.lags[usize::from(is_hurried)];
             *lag = (31 * *lag + wait) / 32;
         }
+        let pursued = match (is_hurried, attempt.retries) {
+            (true, 0) => missing,
+            (true, _) => self.silences.take_turns(missing, FollowUp::Rescue, now),
+            (false, _) => self.silences.take_turns(missing, FollowUp::Patient, now),
+        };
+        attempt.is_pursued |= pursued != 0;
+        let decided =
+            parcel.answers.holding | parcel.answers.refusals.by(|it| it.prospect != Prospect::Good);
         (attempt.retries, attempt.resent) = (attempt.retries.saturating_add(1), 0);
         attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
         // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
@@ -466,9 +485,11 @@ impl Sender {
         {
             self.weigh_last_resort(id, &mut attempt, [missing, unreached], now);
         }
-        if !(is_worth_copies && self.send_to_all(id, missing, cx)) {
-            self.ask_by_carrier(id, missing & carried);
-        }
+        let worth = if is_worth_copies { pursued } else { 0 };
+        let copied =
+            worth & !decided | self.silences.take_turns(worth & decided, FollowUp::Probe, now);
+        let is_sent = copied != 0 && self.send_to_all(id, copied, cx);
+        self.ask_by_carrier(id, carried & if is_sent { pursued & !copied } else { pursued });
         self.go_on_waiting(id, attempt, now);
     }
 

@@ -1,8 +1,11 @@
 //! One courier and some builders' endpoints, joined by links that take time and carry real bytes.
 
+mod dials;
 mod herds;
 mod hostile;
+mod refused;
 mod rounds;
+mod uplinks;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -58,6 +61,8 @@ struct Network {
     home: Builder,
     /// Without this no link for rescues comes up.
     has_lanes: bool,
+    /// If the sender's way out is narrow: its bytes a second, and when it is next free.
+    uplink: Option<(u64, Moment)>,
     outbox: Outbox,
     builders: Vec<Builder>,
     chain: MemoryView,
@@ -158,6 +163,7 @@ impl Network {
             sender: Sender::new(courier, known, permissions, [1; 32], Moment::START),
             home: Builder::new(),
             has_lanes,
+            uplink: None,
             outbox: Outbox::default(),
             builders: (0..builders).map(|_| Builder::new()).collect(),
             chain: MemoryView::new(),
@@ -256,7 +262,12 @@ impl Network {
                     Packet::Up(link)
                 }
                 LinkAction::Send { link, message } => {
-                    let (message, mut at) = (over_the_wire(&message), self.now + ONE_WAY);
+                    let leaves_at = self.uplink.as_mut().map_or(self.now, |(rate, free_at)| {
+                        let micros = 1_000_000 * message.encoded_len() as u64 / *rate;
+                        *free_at = self.now.max(*free_at) + Duration::from_micros(micros);
+                        *free_at
+                    });
+                    let (message, mut at) = (over_the_wire(&message), leaves_at + ONE_WAY);
                     if let Some(builder) =
                         self.builders.iter_mut().find(|builder| builder.has(link))
                     {

@@ -429,7 +429,6 @@ fn a_payment_with_an_unconfirmed_parent_is_hidden_too() {
 }
 
 #[test]
-#[should_panic(expected = "known bug slow-builders-do-not-recover")]
 fn a_slow_builder_needs_little_more_time_than_its_signatures() {
     let mut star = Star::new(12, true);
     for slow in &mut star.rig.hosts[10..12] {
@@ -446,5 +445,25 @@ fn a_slow_builder_needs_little_more_time_than_its_signatures() {
     run_ms(&mut star.rig, 30_000);
     assert!(txs.iter().all(|tx| star.holders_after(0, tx) >= 10));
     let held = txs.iter().filter(|tx| star.holders_after(0, tx) == 12).count();
-    assert_eq!(held, txs.len(), "known bug slow-builders-do-not-recover");
+    assert_eq!(held, txs.len());
+}
+
+#[test]
+fn carriers_bring_a_paused_builder_little_more_than_one_that_answers() {
+    let mut star = Star::new(3, true);
+    let count = Rc::new(RefCell::new(0));
+    let counter = count.clone();
+    star.rig.tamper = Some(Box::new(move |[_, to], message| {
+        *counter.borrow_mut() += usize::from(to == 0 && is_parcel(message));
+        true
+    }));
+    let [answering, paused] = [0, 100].map(|first_coin| {
+        star.rig.hosts[0].is_paused = first_coin > 0;
+        for coin in first_coin..first_coin + 60 {
+            send_raw(&mut star.rig, star.wallet, &payment(coin, 5_000));
+            run_ms(&mut star.rig, 500);
+        }
+        count.take()
+    });
+    assert!(answering >= 60 && paused < 2 * answering, "{answering}, then {paused}");
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferro_node::Input;
-use ferro_relay::{CONNECT_AGAIN, LinkAction};
+use ferro_relay::LinkAction;
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::{Contact, Lane, LinkId, MAX_MESSAGE_BYTES, Message, Moment, WireError};
 
@@ -18,6 +18,8 @@ use crate::engine::{CROWD_PORT, Probe};
 const TCP_TRIPS: u32 = 2;
 /// How long a dial into a partition takes to fail.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often TCP repeats a dial's first packet meanwhile, as Linux does since 6.5.
+const CONNECT_AGAIN: Duration = Duration::from_secs(1);
 /// What the transport adds to each message, and to each write.
 const OVERHEAD_BYTES: (u32, u32) = (4, 30);
 /// A sender gives up on a link when this much is waiting for the reader.
@@ -103,7 +105,7 @@ impl Host {
         self.feed(input, call + costs.kilobyte * frame.bytes / 1000, world);
     }
 
-    /// Sends a dial's first packet, as the transport does until one is answered.
+    /// Sends a dial's first packet, as TCP does until one is answered.
     pub(super) fn dial(
         &mut self,
         from: End,

@@ -1,0 +1,85 @@
+//! Parcels that builders go on refusing cost the others nothing.
+
+use super::*;
+
+impl Network {
+    /// Sends this many parcels that pay well, and are pinned at every builder.
+    fn send_pinned(&mut self, count: u32) {
+        for coin in 100..100 + count {
+            (0..self.builders.len()).for_each(|at| self.plant(at, &payment(coin, 9_000)));
+            let id = ParcelId { priority: Priority(50_000), serial: coin.into() };
+            self.keep(id, payment(coin, 5_000).into(), true);
+            if coin % 20 == 0 {
+                self.run_ms(100);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_quote_is_kept_however_many_other_parcels_are_refused() {
+    let mut network = Network::start(16, &Settings::default(), true);
+    network.send_pinned(4_200);
+    network.run_ms(10_000);
+    (0..16).for_each(|at| network.plant(at, &payment(0, 9_000)));
+    let id = network.send(0, &payment(0, 1_000));
+    network.run_ms(1_000);
+    let refusing = network.sender.receipts(id, network.now).refusing;
+    assert_eq!(refusing.iter().filter(|(_, refusal)| refusal.shortfall_sat.is_some()).count(), 16);
+}
+
+#[test]
+fn a_freed_parcel_does_not_wait_behind_those_that_stay_pinned() {
+    let mut network = Network::start(1, &Settings::default(), true);
+    network.send_pinned(6_000);
+    network.run_ms(20_000);
+    network.plant(0, &[TxBuilder::new([0, 1].map(Utxo::genesis)).fee_sat(9_000).build()]);
+    let id = network.send(0, &payment(0, 1_000));
+    network.run_ms(8_000);
+    assert_eq!(network.holding(id), 0);
+    network.plant(0, &payment(1, 20_000));
+    network.run_ms(1_000);
+    assert_eq!(network.holding(id), 1);
+}
+
+/// No hint tells that a lock has ended.
+#[test]
+fn nor_does_one_whose_lock_has_ended() {
+    let mut network = Network::start(1, &Settings::default(), true);
+    network.send_pinned(6_000);
+    network.run_ms(20_000);
+    let id = network.send(0, &[locked()]);
+    network.run_ms(8_000);
+    assert_eq!(network.holding(id), 0);
+    network.chain.connect(&[]);
+    network.run_ms(5_000);
+    assert_eq!(network.holding(id), 1);
+}
+
+#[test]
+fn a_confirmed_parcel_is_kept_for_a_builder_at_which_it_is_still_locked() {
+    let mut network = Network::new(1, &Settings::default());
+    let id = network.send(0, &[locked()]);
+    network.run_ms(200);
+    network.sender.handle_confirmed(id, network.now);
+    network.run_ms(20_000);
+    assert_eq!(network.builders[0].pool.len(), 0);
+    network.chain.connect(&[]);
+    network.run_ms(5_000);
+    assert_eq!(network.builders[0].pool.len(), 1);
+}
+
+#[test]
+fn a_large_parcel_that_stays_pinned_is_seldom_sent_again() {
+    let mut network = Network::start(1, &Settings::default(), true);
+    network.plant(0, &payment(0, 8_000_000));
+    network.send(0, &[TxBuilder::new([Utxo::genesis(0)]).fee_sat(900_000).pad(90_000).build()]);
+    network.run_ms(60_000);
+    assert!(network.sender.courier.stats().offers <= 4);
+}
+
+/// It is valid after one more block.
+fn locked() -> Tx {
+    let height = MemoryView::new().tip().height + 1;
+    TxBuilder::new([Utxo::genesis(0)]).fee_sat(1_000).lock_time(height).build()
+}
