@@ -1,20 +1,24 @@
 # builder-that-was-away-gives-no-quote
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the promise check, as S27 in `watching+gossip`
 - **Cases:** `builder_that_was_away_gives_no_quote`
-- **Tests:** none
+- **Tests:** `builder_that_was_away_gives_no_quote`
 
-## Known issue
+## How it showed
 
-After a reorganization, a node without a courier may not list the refusal of a builder that was cut off when the payment was sent. `holding` is right, so take a builder that stays in neither list for one that refuses, or turn the courier on.
-
-## Conditions
-
-The node's carrier is a builder. A payment confirms while another builder is away, and a reorganization then revives it. That builder holds a conflict. Its quote was still missing 12 s later.
+A node had no courier, and its carrier was a builder. A payment confirmed while another builder was away, and a reorganization revived it. That builder held a conflict, and its quote never came.
 
 ## Cause
 
-This is inferred from the rules, and not traced in the code. A builder passes a parcel on only once, and did so while the other was away. Afterwards that one is only asked whether it holds the payment, which brings no quote.
+A builder passed a parcel on only once. Afterwards it only asked the others whether they held it, which brings no quote.
+
+## Fix
+
+A builder also passes on a parcel that is sent again for the others alone. That comes out of the budget for what was outbid, so the bound on free relay is the same.
+
+## Cost
+
+By reasoning, a stranger's replays can now use up that budget, as its outbid parcels already could.

@@ -1,22 +1,27 @@
 # freed-package-waits-behind-refused-ones
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent test of delivery
 - **Cases:** `freed_package_does_not_wait_behind_refused_ones`
-- **Tests:** none
-
-## Known issue
-
-For 76 s.
+- **Tests:** `a_freed_parcel_does_not_wait_behind_those_that_stay_pinned`, `nor_does_one_whose_lock_has_ended`
 
 ## How it showed
 
-- **Steps:** A full relay saves 6,000 packages that the builders refuse for conflicts. It saves one more, which pays a little less and is pinned too. That pin goes.
-- **Expected:** It is at the builders at once, as without the 6,000.
-- **Got:** It took 76 s to reach all three builders. Each allowed it all that time. The case gives up after 30 s.
+A full relay had 6,000 packages that were pinned at the builders. When the pin of one more went, it took 76 s to reach them.
 
 ## Cause
 
-Each round asks about every refused parcel, hears "lacking", and queues it to be offered again, although nothing has changed (`crates/delivery/src/sender/steps.rs`, `advance_round` and `mend`). Those vain offers leave at 96 KiB a second (`courier/route.rs:33`). A parcel for which the builder has sent a hint joins the same queue. Lines are those of 5c6418f6.
+Every round queued every refused parcel to be offered again. One for which a builder had given a hint joined the same queue, which drained at 96 KiB a second.
+
+## Fix
+
+Each refusal has a [prospect](../../crates/delivery/src/refusals.rs). It is *good* after a hint or a notice, *poor* while the builder watches the conflicts and has given no hint, and otherwise *unknown*.
+Each prospect has its own queue and budget, by courier and through carriers. Good ones also go on when a builder asks the node to slow down, unless the last of them was in vain.
+
+Two prospects would have left a parcel whose lock ends behind the pinned ones, since no hint tells of that. Poor ones are still repeated, because strangers can push a builder's watches out.
+
+## Cost
+
+By reasoning, the most that a node offers one builder in vain is three budgets, where it was one. The builder's own limit on waste is the same. The queues for carriers have no test of their own.

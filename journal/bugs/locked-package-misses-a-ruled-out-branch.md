@@ -1,23 +1,24 @@
 # locked-package-misses-a-ruled-out-branch
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the promise check, as W3 in `watching+group-of-five`
 - **Cases:** `locked_package_misses_a_branch_that_is_kept_apart`
-- **Tests:** none
+- **Tests:** `a_confirmed_parcel_is_kept_for_a_builder_at_which_it_is_still_locked`
 
-## Known issue
+## How it showed
 
-While `invalidateblock` keeps a few builders on their own branch for over 24 blocks, a timelocked package that the others have confirmed may not reach them. Rule a block out at every builder together.
-
-## Conditions
-
-The package has confirmed on its node's branch, and its lock ends later on the other. The courier does not help. Nothing is lost: if the other branch wins, the record is revived and offered at once.
-In the promise check, 14 armed packages waited about 18 s for that.
+`invalidateblock` kept a builder on its own long branch. A timelocked package confirmed on the other, and never reached that builder when its lock ended there.
 
 ## Cause
 
-The builder gets two chances, and both come too early. A courier keeps a confirmed package only until the builder has answered, and `non-final` is an answer.
-The builder also reads the other side's blocks. It reads a stored branch again after each of its own blocks, but [a long one](long-ruled-out-branch-hides-its-payments.md) only once.
-With a short branch, or one that the builder had stored, the case passes.
+A courier kept a confirmed package only until each builder had answered, and `non-final` was an answer.
+
+## Fix
+
+A refusal that the builder's next block may end is no last answer. That covers both kinds of lock, immature coinbases and missing inputs.
+
+## Cost
+
+Such a builder is offered the package in every round, within the budget for vain offers. That ends five minutes after it confirmed, as for a builder that is silent.
