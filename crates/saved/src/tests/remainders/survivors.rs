@@ -155,3 +155,17 @@ fn a_child_that_was_saved_apart_offers_no_beaten_parent() {
     rig.mine(&[&parent]);
     assert!(rig.pool.contains(&child.txid()));
 }
+
+#[test]
+fn a_beaten_ancestor_of_one_rung_stops_no_ladder() {
+    let (mut rig, [payment, ..]) = (Rig::new(Limits::default()), family());
+    rig.submit(&[&payment]).unwrap();
+    let coins = [coin(5), Utxo::of(&payment, 0)];
+    let rungs = [(1, 1_000), (2, 2_000), (1, 9_000)]
+        .map(|(count, fee_sat)| spend(&coins[..count], fee_sat).build());
+    let (parents, children) = (Vec::new(), rungs.to_vec());
+    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 3 }));
+    rig.submit(&[&spend(&[coin(0)], 50_000).build()]).unwrap();
+    rig.mine(&[]);
+    assert!(rig.pool.contains(&rungs[2].txid()));
+}
