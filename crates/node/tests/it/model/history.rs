@@ -80,6 +80,8 @@ pub struct Span {
     pub pools: Vec<Snapshot>,
     /// The packages that were sent or restored. One can enter the pool and leave it in one input.
     pub arrivals: Vec<Vec<Tx>>,
+    /// What the records sent to the builders at the last check, although the pool had no room for it.
+    pub kept_out: Vec<Vec<Tx>>,
     /// Whether the pool has restored anything by itself, which no event tells of.
     pub has_restored: bool,
     /// When the pool, the going price or the tip last changed.

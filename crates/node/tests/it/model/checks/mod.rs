@@ -123,7 +123,7 @@ impl History {
         }
         let (pools, pruned_height) =
             (vec![Snapshot::of(self.node())], self.node().chain().pruned_height());
-        self.span = Span { pools, pruned_height, ..Span::default() };
+        self.span = Span { pools, pruned_height, kept_out: self.kept_out(), ..Span::default() };
         if self.has_disk_recovered() && self.rig.hosts[self.setup.subject()].saved.is_idle() {
             self.records.note_disk_caught_up();
         }

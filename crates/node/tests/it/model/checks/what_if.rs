@@ -48,7 +48,33 @@ impl History {
                 && arrivals.chunks(1).chain(pieces.chunks(1)).all(|arrival| suffices(&txs, arrival))
                 && victims.iter().all(|victim| suffices(&txs, &[&arrivals[..], &[victim]].concat()))
         };
-        record.can_offer(rung) && (0..pools.len()).all(suffices)
+        record.can_offer(rung)
+            && (0..pools.len()).all(suffices)
+            && self.replaces_kept_out(record, rung)
+    }
+
+    /// What the records show that goes to the builders, and not into the node's pool.
+    pub(super) fn kept_out(&mut self) -> Vec<Vec<Tx>> {
+        let records = Vec::from_iter(self.records.live().filter(|_| self.setup.is_relay).cloned());
+        let shown = |record: &Record| record.climb.map_or(0, |climb| climb.listed);
+        let sent = records.iter().filter(|record| self.goes_to_builders(record, shown(record)));
+        sent.map(|record| record.rungs[shown(record)].package()).collect()
+    }
+
+    /// A ladder that has just been saved must pay for its conflicts among those, as in a pool with room.
+    fn replaces_kept_out(&self, record: &Record, rung: &Rung) -> bool {
+        let is_own = |txs: &&Vec<Tx>| record.rungs.iter().any(|rung| rung.package() == **txs);
+        let others = Vec::from_iter(self.span.kept_out.iter().filter(|txs| !is_own(txs)));
+        if others.is_empty() || !record.events.contains(&"saved") {
+            return true;
+        }
+        let mut pool = self.pool_with_cap(&self.span.pools[0].txs, u32::MAX.into());
+        let mut takes =
+            |txs: &[Tx]| pool.submit(txs, self.node().chain(), Default::default()).is_ok();
+        for txs in others {
+            takes(&Vec::from_iter(txs.iter().map(|tx| self.catalog.with_light_witness(tx))));
+        }
+        takes(&rung.package())
     }
 
     /// What the other open records show, if it conflicts with this rung.
@@ -90,7 +116,12 @@ impl History {
     /// A pool like the node's that holds what is still valid of `txs`. They enter as if from an
     /// undone block, which no rule about fees or versions applies to.
     pub(super) fn pool_of(&self, txs: &[Tx]) -> Pool {
-        let limits = Limits { tip_change_ops: u64::MAX, ..self.node().pool().limits().clone() };
+        self.pool_with_cap(txs, self.node().pool().limits().max_vbytes)
+    }
+
+    fn pool_with_cap(&self, txs: &[Tx], max_vbytes: u64) -> Pool {
+        let limits =
+            Limits { max_vbytes, tip_change_ops: u64::MAX, ..self.node().pool().limits().clone() };
         let mut pool = Pool::new(limits, Arc::new(AcceptAllVerifier), 1);
         let mut txs: Vec<Tx> =
             txs.iter().filter(|tx| !self.ledger.is_confirmed(tx)).cloned().collect();
