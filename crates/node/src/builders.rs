@@ -2,23 +2,40 @@
 
 use std::time::Duration;
 
-use ferro_chain::ChainView;
+use ferro_chain::{ChainView, HeaderId};
 use ferro_delivery::{BuilderRefusal, Delivery};
-use ferro_relay::heartbeats::{Freshness, ReceivedBeat};
+use ferro_relay::heartbeats::{Freshness, ReceivedBeat, bit_of};
 use ferro_saved::{Builders, LocalStatus, PackageState};
 use ferro_sync::readiness::Context;
+use ferro_wire::courier::BuilderSet;
 
 /// The highest block of the active chain that more than half of the builders have been heard to have.
 /// Above that, this node may be on the losing side of a partition, however many blocks it has seen.
 pub(crate) fn agreed_height(cx: &Context<'_>) -> u32 {
-    let (tree, tip) = (cx.chain.tree(), cx.chain.tip_id());
-    let shared_height = |beat: &ReceivedBeat| {
-        Some(tree[tree.fork(tip, tree.find(&beat.status.tip.hash)?)].height())
-    };
-    let others = cx.listener.histories().filter_map(|history| shared_height(history.last_ready()?));
+    let beats = cx.listener.histories().filter_map(|history| history.last_ready());
+    let others = beats.filter_map(|beat| shared_height(cx.chain.tip_id(), beat, cx));
     let mut heights: Vec<_> = others.chain(cx.is_builder.then(|| cx.chain.tip().height)).collect();
     heights.sort_unstable_by(|a, b| b.cmp(a));
     heights.get(cx.chain.params().builders.len() / 2).copied().unwrap_or(0)
+}
+
+/// The other builders that have lately been heard to have this node's best block, or its parent: the newest may
+/// still be on its way. So a builder that is cut off knows it after two blocks, however short the interval.
+pub(crate) fn followers(cx: &Context<'_>) -> BuilderSet {
+    let best = cx.chain.best_block();
+    let parent_height = cx.chain.tree()[best].height().saturating_sub(1);
+    let follows = |beat: &ReceivedBeat| {
+        beat.is_fresh(cx.clock.now) && shared_height(best, beat, cx) >= Some(parent_height)
+    };
+    let builders = (0..).zip(cx.listener.histories());
+    let following = builders.filter(|(_, history)| history.last_ready().is_some_and(follows));
+    following.map(|(builder, _)| bit_of(builder)).sum()
+}
+
+/// The height of the last block that leads both to `ours` and to a builder's tip, if that is known.
+fn shared_height(ours: HeaderId, beat: &ReceivedBeat, cx: &Context<'_>) -> Option<u32> {
+    let tree = cx.chain.tree();
+    Some(tree[tree.fork(ours, tree.find(&beat.status.tip.hash)?)].height())
 }
 
 /// Which builders hold a package, and which refuse it. A builder's own node counts itself.

@@ -21,6 +21,7 @@ use ferro_relay::gossip::Gossip;
 use ferro_relay::peers::Peers;
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::PAUSE;
+use ferro_wire::courier::BuilderSet;
 use ferro_wire::{Clock, Moment};
 
 use api::Source;
@@ -37,6 +38,8 @@ const MAX_FUTURE_S: u32 = 2 * 60 * 60;
 pub(crate) struct Context<'a> {
     pub clock: Clock,
     pub is_ready: bool,
+    /// The other builders that are heard to follow this node's branch.
+    pub followers: BuilderSet,
     pub pool: &'a Pool,
     pub peers: &'a Peers,
     pub chain: &'a mut Chain,
@@ -102,6 +105,10 @@ impl Orders {
 
     pub(crate) fn can_sign(&self) -> bool {
         self.key.is_some()
+    }
+
+    pub(crate) fn takes_turns(&self) -> bool {
+        self.schedule.is_some()
     }
 
     pub(crate) fn key(&self) -> Option<&BuilderKey> {
@@ -203,6 +210,7 @@ impl Orders {
         let Some(schedule) = &mut self.schedule else { return Moment::NEVER };
         let (best, unix_ms) = (&cx.chain.tree()[cx.chain.best_block()], cx.clock.unix_ms);
         schedule.observe(best.height(), best.header().header().time, unix_ms);
+        schedule.set_present(cx.followers);
         if schedule.wait(unix_ms).is_zero() {
             // Whatever is in the way will bring us back here when it ends.
             let is_busy = self.refill != Refill::Over || !self.queue.is_empty();

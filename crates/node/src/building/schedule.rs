@@ -3,10 +3,16 @@
 use std::time::Duration;
 
 use ferro_chain::ChainParams;
+use ferro_relay::heartbeats::bit_of;
+use ferro_wire::courier::BuilderSet;
 
 /// The wall clock is cut into rounds of one block interval, and round `n` belongs to builder `n`
 /// modulo their number. If no block comes, the next builder steps in after a grace period, and the
 /// one after that a period later.
+///
+/// Records end by the blocks that most builders have, so a minority's branch must grow more slowly than theirs.
+/// Builders that are [present](Self::set_present) fill every round if they are at least half, however many absent
+/// ones come first. If they are fewer, they leave a round empty after each block.
 ///
 /// Whether a round has its block is judged by when a block arrived here. Its timestamp can only say
 /// that it came a little early, so a builder whose clock is hours ahead stalls nobody.
@@ -15,6 +21,7 @@ pub(super) struct Schedule {
     grace_ms: u64,
     builders: u64,
     index: u64,
+    present: BuilderSet,
     /// The round of the last block. Until there is one, the round in which the builder started.
     filled_round: Option<u64>,
     height: u32,
@@ -29,9 +36,15 @@ impl Schedule {
             grace_ms: (interval_ms / 6).clamp(1_000, 10_000),
             builders: params.builders.len() as u64,
             index: index.into(),
+            present: (0..params.builders.len() as u16).map(bit_of).sum(),
             filled_round: None,
             height: 0,
         })
+    }
+
+    /// Says which of the other builders are heard to follow this one's branch.
+    pub(super) fn set_present(&mut self, others: BuilderSet) {
+        self.present = others | bit_of(self.index as u16);
     }
 
     /// Notes the height and timestamp of the best block. A bare header fills no round: its block may never come.
@@ -51,12 +64,22 @@ impl Schedule {
     /// How long until it is worth looking again. Zero means that a block is due.
     pub(super) fn wait(&self, unix_ms: u64) -> Duration {
         let (round, elapsed_ms) = (unix_ms / self.interval_ms, unix_ms % self.interval_ms);
+        let is_minority = 2 * u64::from(self.present.count_ones()) < self.builders;
         // A round further ahead than the next was filled before the clock was set back.
-        let is_filled =
-            self.filled_round.is_some_and(|filled| (round..=round + 1).contains(&filled));
-        let rank = (self.index + self.builders - round % self.builders) % self.builders;
-        let due_ms = if is_filled { self.interval_ms } else { rank * self.grace_ms };
+        let near = round.saturating_sub(is_minority.into())..=round + 1;
+        let is_filled = self.filled_round.is_some_and(|filled| near.contains(&filled));
+        let due_ms = if is_filled { self.interval_ms } else { self.rank(round) * self.grace_ms };
         Duration::from_millis(due_ms.min(self.interval_ms).saturating_sub(elapsed_ms))
+    }
+
+    /// How many grace periods go to the builders that come first in a round. The absent ones share half of it.
+    fn rank(&self, round: u64) -> u64 {
+        let order = (round..).map(|turn| turn % self.builders);
+        let earlier = order.take_while(|builder| *builder != self.index);
+        let earlier: BuilderSet = earlier.map(|builder| bit_of(builder as u16)).sum();
+        let [present, absent] =
+            [self.present, !self.present].map(|set| u64::from((earlier & set).count_ones()));
+        present + absent.min((self.interval_ms / self.grace_ms / 2).max(1))
     }
 }
 

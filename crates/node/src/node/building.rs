@@ -1,5 +1,6 @@
 //! The orders' place in the node: clients' calls about blocks go to them, and they change the chain.
 
+use crate::builders::followers;
 use crate::building::{Context, Orders};
 use crate::{BlockCall, CallId, Node, Reply};
 
@@ -24,7 +25,8 @@ impl Node {
         input: impl FnOnce(&mut Orders, &mut Context<'_>) -> T,
     ) -> T {
         let (clock, is_ready) = (self.clock, self.is_ready());
+        let followers = if self.orders.takes_turns() { followers(&self.situation()) } else { 0 };
         let Self { orders, pool, peers, chain, blocks, gossip, outputs, .. } = self;
-        input(orders, &mut Context { clock, is_ready, pool, peers, chain, blocks, gossip, outputs })
+        input(orders, &mut Context { clock, is_ready, followers, pool, peers, chain, blocks, gossip, outputs })
     }
 }
