@@ -89,9 +89,19 @@ pub fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> Result<(), Fault> 
 
 /// Checks that the disk gives back the first `len` bytes, whatever they are.
 pub fn read_through(file: &File, len: u64) -> Result<(), Fault> {
+    read_each(file, len, |_, _| Ok(()))
+}
+
+/// Gives `take` the first `len` bytes in parts, each with its offset.
+pub fn read_each(
+    file: &File,
+    len: u64,
+    mut take: impl FnMut(&[u8], u64) -> Result<(), Fault>,
+) -> Result<(), Fault> {
     let mut bytes = vec![0; WRITE_BYTES];
     (0..len).step_by(WRITE_BYTES).try_for_each(|offset| {
-        read_at(file, &mut bytes[..(len - offset).min(WRITE_BYTES as u64) as usize], offset)
+        let part = &mut bytes[..(len - offset).min(WRITE_BYTES as u64) as usize];
+        read_at(file, part, offset).and_then(|()| take(part, offset))
     })
 }
 

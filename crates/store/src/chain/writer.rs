@@ -2,10 +2,12 @@
 
 mod adopting;
 mod opening;
+mod undeleting;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -166,6 +168,15 @@ impl Writer {
 
     /// Writes and syncs `commit`. If that fails, it gives back the room that it took.
     pub fn commit(&mut self, commit: &Commit) -> Result<(), Fault> {
+        self.try_commit(commit).or_else(|fault| match &fault {
+            Fault::Io(error) if error.kind() == ErrorKind::NotFound => {
+                self.undelete().and(Err(fault))
+            }
+            _ => Err(fault),
+        })
+    }
+
+    fn try_commit(&mut self, commit: &Commit) -> Result<(), Fault> {
         self.may_be_only_copy &= !self.is_from_a_peer(commit);
         self.clear_unfinished()?;
         self.finish_merges()?;

@@ -43,6 +43,21 @@ fn no_commit_succeeds_once_the_coins_are_known_to_be_damaged() {
 }
 
 #[test]
+fn a_ledger_or_log_that_is_deleted_under_an_open_store_is_put_back() {
+    for names in [&[ledger::FILE][..], &[log::FILE], &[ledger::FILE, log::FILE]] {
+        let mut fixture = Fixture::new(19, 3);
+        names.iter().for_each(|name| fs::remove_file(fixture.dir.path().join(name)).unwrap());
+        let commit = fixture.history.commit_of(Vec::new());
+        assert!(matches!(fixture.store.commit(&commit), Err(StoreError::Damaged(_))));
+        assert!(matches!(fixture.store.diagnose(), Diagnosis::Sound));
+        let fixture = fixture.reopen();
+        fixture.check();
+        fixture.commit(&commit).unwrap();
+        fixture.reopen().check();
+    }
+}
+
+#[test]
 fn the_ledger_of_another_store_does_not_pass() {
     let [ours, theirs] = twins();
     let [to, from] = [&ours, &theirs].map(|twin| twin.dir.path().join(ledger::FILE));
