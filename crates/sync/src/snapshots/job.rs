@@ -64,7 +64,11 @@ impl SnapshotJob {
     pub fn run(self) -> SnapshotOutcome {
         let store = &*self.store;
         SnapshotOutcome(match self.work {
-            Work::Chore(chore) => Done::Chore(chore.run(store)),
+            Work::Chore(chore) => Done::Chore(chore.run(store).inspect_err(|error| {
+                if *error == StoreError::LostPiece {
+                    pieces::scrub(store);
+                }
+            })),
             Work::Serve(link, ids) => {
                 let mut has_lost_one = false;
                 let mut read = |id: &PieceId| {

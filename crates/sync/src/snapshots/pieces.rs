@@ -23,6 +23,21 @@ pub(super) fn find(store: &dyn PieceStore, id: &PieceId) -> Result<Option<Vec<u8
     })
 }
 
+/// Deletes every damaged piece, so that one survey finds them all. If none is sound, the disk may only be away,
+/// and those that cannot be read stay.
+pub(super) fn scrub(store: &dyn PieceStore) {
+    let ids = store.list().unwrap_or_default().into_iter().filter(|id| *id != SHELF_ID);
+    let (mut unreadable, mut is_any_sound) = (Vec::new(), false);
+    for id in ids {
+        match store.get(&id) {
+            Ok(Some(bytes)) if sha256(&[&bytes]) != id => store.remove(&id),
+            Ok(piece) => is_any_sound |= piece.is_some(),
+            Err(_) => unreadable.push(id),
+        }
+    }
+    unreadable.iter().filter(|_| is_any_sound).for_each(|id| _ = find(store, id));
+}
+
 fn read(store: &dyn PieceStore, id: &PieceId) -> Result<Vec<u8>, StoreError> {
     find(store, id)?.ok_or(StoreError::LostPiece)
 }
