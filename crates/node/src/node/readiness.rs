@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_pool::Reason;
+use ferro_pool::{Reason, Refusal};
 use ferro_relay::heartbeats::{FRESH_FOR, Freshness};
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::{Action, Context, PAUSE, Progress, Readiness, Unready};
@@ -96,7 +96,7 @@ impl Node {
         let Reply::Saved(saved) = &reply else { return reply };
         let Some(refusal) = saved.refusal() else { return reply };
         let is_in_doubt =
-            depends_on_tip(refusal.reason) && self.readiness.doubts_refusals(&self.situation());
+            depends_on_tip(refusal) && self.readiness.doubts_refusals(&self.situation());
         if is_in_doubt { Reply::NotReady(Unready::Stale) } else { reply }
     }
 
@@ -134,15 +134,15 @@ impl Node {
     }
 }
 
-/// Whether a block could lift the refusal by itself. One for a fee comes with a quote, which a wallet can still use.
-fn depends_on_tip(reason: Reason) -> bool {
-    matches!(
-        reason,
-        Reason::MissingInputs
-            | Reason::PrematureCoinbaseSpend
-            | Reason::NonFinal
-            | Reason::NonBip68Final
-            | Reason::TrucViolation
-            | Reason::TooLargeCluster
-    )
+/// Whether a block could lift the refusal by itself. That is any which another honest node might not give, unless it
+/// lies in the call or in this node. A quote is passed on all the same, since a wallet can still use it.
+fn depends_on_tip(refusal: &Refusal) -> bool {
+    let is_lasting = matches!(
+        refusal.reason,
+        Reason::PackageNotConnected
+            | Reason::SpendsConflict
+            | Reason::MaxFeeExceeded
+            | Reason::StorageFailed
+    );
+    !is_lasting && !refusal.reason.sender_is_to_blame() && refusal.shortfall_sat.is_none()
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{ChainView, Script, Tx};
 use ferro_node::{Call, Input, Reply, SavedReply, Settings, Submission, Unready};
 use ferro_wire::heartbeat::{HeartbeatMessage, Nonce, Proof};
 use ferro_wire::{Message, Purpose};
@@ -73,6 +73,30 @@ fn a_relay_that_is_cut_off_saves_what_it_can_judge_and_refuses_nothing_for_its_t
 
     rig.cuts.clear();
     assert!(rig.happens(10, |rig| rig.node(0).pool().contains(&rescue.txid())));
+}
+
+#[test]
+fn a_relay_that_is_cut_off_refuses_nothing_for_what_its_pool_may_have_lost_to_a_block() {
+    let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
+    let commitment =
+        TxBuilder::new([Utxo::genesis(200)]).version(3).fee_sat(0).pay(0, Script::faucet()).build();
+    let spend = |vouts: &[u32]| {
+        let coins = vouts.iter().map(|vout| Utxo::of(&commitment, *vout));
+        TxBuilder::new(coins.chain([Utxo::genesis(201)])).version(3).fee_sat(5_000).build()
+    };
+    let dust = commitment.outputs().position(|output| output.value_sat == 0).unwrap() as u32;
+    let txs = vec![commitment.clone(), spend(&[dust])];
+    rig.call(1, Call::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+    (0..101).for_each(|coin| _ = rig.submit(1, &payment(coin, 1_000), true));
+    rig.cut(0, 1);
+    rig.run_s(30);
+
+    let merger = TxBuilder::new((0..101).map(Utxo::genesis)).fee_sat(500_000).build();
+    for tx in [spend(&[1 - dust]), merger] {
+        assert!(matches!(rig.submit(1, &tx, true), Reply::NotReady(Unready::Stale)));
+    }
+    let Reply::Saved(cheap) = rig.submit(1, &payment(0, 1_001), true) else { panic!("no verdict") };
+    assert!(cheap.refusal().unwrap().shortfall_sat.is_some());
 }
 
 #[test]
