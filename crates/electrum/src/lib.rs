@@ -3,7 +3,8 @@
 //! The `follower` keeps an `index` of scripts in step with the node's chain and pool, and `freshness`
 //! says whether that may answer. A `listener` gives each client a `connection`, which runs its `methods`
 //! and sends its `notifications`. Clients are strangers: `clients` bounds what they hold, `lanes` shares
-//! out the work, and the node takes their broadcasts in a stranger's role. `docs/lightning.md` is the guide.
+//! out the work, and the node takes their broadcasts in a stranger's role. `old_blocks` deals with a node
+//! that lacks some of the transactions. `docs/lightning.md` is the guide.
 
 mod clients;
 mod config;
@@ -15,6 +16,7 @@ mod lanes;
 mod listener;
 mod methods;
 mod notifications;
+mod old_blocks;
 mod server;
 mod session;
 mod subscriptions;
@@ -78,6 +80,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> anyhow::Result<
     let server = Arc::new(Server {
         index: Index::new(store),
         freshness: freshness::Freshness::new(),
+        old_blocks: old_blocks::OldBlocks::default(),
         subscriptions: subscriptions::Subscriptions::default(),
         clients: clients::Clients::new(limits),
         node: node()?,
@@ -95,6 +98,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> anyhow::Result<
         () = server.damaged.cancelled() => Exit::Damaged,
         _ = join_all(listeners.iter().map(|listener| listener.run(&server))) => Exit::Stopped,
         () = drop_stale_subscribers(&server) => Exit::Stopped,
+        () = old_blocks::watch(&server) => Exit::Stopped,
         () = keep_merging(&server) => Exit::Stopped,
     };
     ending.cancel();

@@ -40,7 +40,12 @@ impl Listener {
                 continue;
             };
             let (client, tls) = (server.clients.admit(from.ip()), self.tls.clone());
-            let caller = Caller { server: server.clone(), client, last_broadcast: None.into() };
+            let caller = Caller {
+                server: server.clone(),
+                client,
+                last_broadcast: None.into(),
+                shown: Default::default(),
+            };
             connections.spawn(async move {
                 let _charge = caller.client.charge(CONNECTION_BYTES[usize::from(tls.is_some())]);
                 caller.client.closing.run_until_cancelled(serve(&caller, stream, tls)).await;

@@ -8,11 +8,13 @@ use crate::clients::Clients;
 use crate::config::Limits;
 use crate::freshness::Freshness;
 use crate::index::{Index, StoreError};
+use crate::old_blocks::OldBlocks;
 use crate::subscriptions::Subscriptions;
 
 pub struct Server {
     pub index: Index,
     pub freshness: Freshness,
+    pub old_blocks: OldBlocks,
     pub subscriptions: Subscriptions,
     pub clients: Arc<Clients>,
     pub node: ferro_rpc::client::Client,

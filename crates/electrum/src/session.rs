@@ -15,6 +15,7 @@ use crate::clients::{Charge, Client};
 use crate::freshness::Tip;
 use crate::index::{Index, ReadError, ScriptHash, ScriptKey, Status};
 use crate::lanes::Lane;
+use crate::old_blocks::Shown;
 use crate::server::Server;
 use crate::subscriptions::Inbox;
 
@@ -27,6 +28,7 @@ pub struct Caller {
     pub client: Arc<Client>,
     /// When the node last took a broadcast of its own, which its reads must show.
     pub last_broadcast: Mutex<Option<Instant>>,
+    pub shown: Mutex<Shown>,
 }
 
 /// What only its requests and notifications, which take turns, can change.

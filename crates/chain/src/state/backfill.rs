@@ -1,8 +1,10 @@
 //! A chain whose coins come from a snapshot: taking them, and then getting the blocks that they skipped.
 //!
 //! Until it has all of those, it is as one that has pruned them. A chain that does prune leaves it at that.
+//! The store takes them in order, which can take days. So a block that a client asks for is fetched out of turn.
 
 use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bitcoin::OutPoint;
 
@@ -15,6 +17,8 @@ use crate::{
 const BLOCKS_AT_ONCE: usize = 2;
 /// After this many ticks without one of them, no client is asked to wait for the rest. They may exist nowhere.
 const STALLED_TICKS: u32 = 30;
+/// Stops clients from queueing the whole chain ahead of one another's blocks.
+const MAX_ASKED: usize = 64;
 
 pub(super) struct Backfill {
     /// The heights of the skipped blocks.
@@ -22,6 +26,8 @@ pub(super) struct Backfill {
     /// How many of the lowest the running commit has.
     saving: usize,
     idle_ticks: u32,
+    /// Those that clients wait for, in the order of asking. A read adds to it.
+    asked: Mutex<Vec<HeaderId>>,
 }
 
 impl Backfill {
@@ -29,7 +35,19 @@ impl Backfill {
         let is_skipped = |id: &HeaderId| tree[*id].record().is_skipped;
         let ends = active.iter().position(is_skipped).zip(active.iter().rposition(is_skipped));
         let skipped = ends.map_or(0..0, |(first, last)| first as u32..last as u32 + 1);
-        Self { skipped, saving: 0, idle_ticks: 0 }
+        Self { skipped, saving: 0, idle_ticks: 0, asked: Mutex::default() }
+    }
+
+    fn asked(&self) -> MutexGuard<'_, Vec<HeaderId>> {
+        self.asked.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// A block that was asked for is progress too, or clients could make the rest seem to have stalled.
+    pub(super) fn note_body(&mut self, id: HeaderId) {
+        let was_asked = self.asked().extract_if(.., |asked| *asked == id).count() > 0;
+        if was_asked && self.idle_ticks < STALLED_TICKS {
+            self.idle_ticks = 0;
+        }
     }
 
     pub(super) fn tick(&mut self) {
@@ -83,6 +101,32 @@ impl Chain {
     /// The next skipped blocks, as far as they must be fetched. [`add_block`](Self::add_block) takes them.
     pub fn skipped_bodies(&self) -> impl Iterator<Item = HeaderId> {
         self.next_skipped().filter(|id| !self.tree[*id].has_body())
+    }
+
+    /// Has a block fetched before the others, if it is a skipped one that the chain wants and lacks.
+    pub fn ask_for_body(&self, id: HeaderId) {
+        let is_skipped =
+            self.is_active(id) && self.backfill_heights().contains(&self.height_of(id));
+        let mut asked = self.backfill.asked();
+        if is_skipped
+            && !self.tree[id].has_body()
+            && asked.len() < MAX_ASKED
+            && !asked.contains(&id)
+        {
+            asked.push(id);
+        }
+    }
+
+    /// Those that have been asked for and have not come, earliest first.
+    pub fn asked_bodies(&self) -> Vec<HeaderId> {
+        self.backfill.asked().clone()
+    }
+
+    /// The height of an active block that was deleted or skipped, and that the chain does not want back.
+    pub fn given_up_height(&self) -> Option<u32> {
+        let last = self.pruned_height();
+        let is_given_up = last > 0 && !self.backfill_heights().contains(&last);
+        is_given_up.then_some(if self.is_pruning() { 1 } else { last })
     }
 
     pub(super) fn may_have_forgotten_spender(&self, outpoint: &OutPoint) -> bool {

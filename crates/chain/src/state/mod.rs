@@ -210,6 +210,7 @@ impl Chain {
     ) -> Result<HeaderId, BlockError> {
         let id = self.add_header(block.header())?;
         self.mend(id, &block);
+        self.backfill.note_body(id);
         if self.tree[id].tx_count() > 0 {
             return Ok(id);
         }

@@ -14,8 +14,10 @@ use super::Backend;
 
 /// Builders take turns, so a tip this many intervals old means that they make no blocks, or that none reaches us.
 const STALE_INTERVALS: u64 = 10;
-/// The only warning that leaves a node healthy: if half of the builders are dead, every node has it.
+/// This warning leaves a node healthy: if half of the builders are dead, every node has it.
 const FEW_BUILDERS: &str = "half of the builders or more are not heard";
+/// So does this, since a block that a wallet asks for is fetched at once.
+const FETCHING_OLD_BLOCKS: &str = "old blocks are still being fetched";
 /// How long a failed save is held against the node. Only a save can show that the disk is well
 /// again, and wallets that choose nodes by their health would never ask for one.
 const FAILED_SAVE_S: u64 = 60;
@@ -87,7 +89,7 @@ impl From<ferro_node::Freshness> for Freshness {
     }
 }
 
-/// 200 if the node is ready and has nothing worse to warn of than few builders; otherwise 503.
+/// 200 if the node is ready and has nothing worse to warn of than few builders or old blocks on their way; otherwise 503.
 pub(super) async fn report(State(backend): State<Backend>) -> (StatusCode, Json<Health>) {
     let _turn = backend.health_reads.lock().await;
     let (warnings, reason, progress, heights, freshness) = Default::default();
@@ -104,7 +106,12 @@ impl Health {
             (node.why_not_ready().map(|why| why.to_string()), with_groups(node));
         let status = match reason {
             Some(_) => "starting",
-            None if warnings.iter().all(|warning| warning == FEW_BUILDERS) => "ok",
+            None if warnings
+                .iter()
+                .all(|warning| [FEW_BUILDERS, FETCHING_OLD_BLOCKS].contains(&&**warning)) =>
+            {
+                "ok"
+            }
             None => "degraded",
         };
         // Whoever reads this has taken the certificate, so it does not count against the node.
@@ -136,6 +143,8 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
         (chain.is_store_failing() || chain.is_store_hung(), "blocks cannot be written to the disk"),
         (node.incomplete().is_some(), "the saved records are incomplete"),
         (chain.is_damaged(), "the chain on the disk is damaged"),
+        (node.is_backfill_stuck(), "old blocks are lacking, and no peer sends them"),
+        (chain.is_backfilling() && !node.is_backfill_stuck(), FETCHING_OLD_BLOCKS),
         (peers.has_configured_peers() && !has_peers, "there are no peers"),
         (tip.height() > 0 && stale_s > 0 && node.tip_age().as_secs() > stale_s, "the tip is stale"),
         (

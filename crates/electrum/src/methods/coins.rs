@@ -76,7 +76,8 @@ async fn ledger(caller: &Caller, call: &Call) -> Result<Ledger, RpcError> {
     let ((script, key), limit) = (script_of(caller, call)?, caller.server.limits.history);
     for _ in 0..TRIES {
         let history = caller.read(limit, move |index, limit| index.history(key, limit)).await?;
-        match fetch(caller, script, &history).await {
+        caller.note_history(&history);
+        match caller.server.old_blocks.patiently(|| fetch(caller, script, &history)).await {
             Err(error) if error.code == Code::NotFound => {
                 caller.server.freshness.require(Some(Instant::now())).await?;
             }
@@ -92,7 +93,10 @@ async fn fetch(caller: &Caller, script: ScriptHash, history: &[Item]) -> Result<
     let (_turn, mut ledger) = (caller.client.enter(lane).await, Ledger::default());
     // The pool's come first, since only they can be gone by the time that they are asked for.
     for items in history.rchunks(TXS_AT_ONCE).map(<[Item]>::to_vec) {
-        let calls = Vec::from_iter(items.iter().map(|item| ("getrawtransaction", [item.tx_hash])));
+        let mut calls = Vec::new();
+        for Item { tx_hash, .. } in &items {
+            calls.push(("getrawtransaction", (*tx_hash, 0, caller.block_of(*tx_hash).await)));
+        }
         let replies = caller.server.node.batch(calls).await.map_err(node_error)?;
         let add = move || {
             let mut txs = items.iter().zip(replies).rev();

@@ -18,6 +18,7 @@ const MAX_HEADERS: u32 = 2_016;
 
 pub async fn subscribe(session: &mut Session<'_>) -> Outcome {
     let Caller { server, client, .. } = session.caller;
+    server.old_blocks.require()?;
     server.subscriptions.add_tip(&session.inbox);
     let tip = session.caller.fresh_tip().await?;
     client.is_subscriber.store(true, Relaxed);

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use ferro_rpc::error::{Code, RpcError};
 
 use super::call::{Call, Outcome, json};
-use crate::index::{ScriptHash, ScriptKey};
+use crate::index::{Index, ScriptHash, ScriptKey};
 use crate::lanes::Lane;
 use crate::session::{Caller, Followed, Session};
 
@@ -20,7 +20,10 @@ pub fn script_of(caller: &Caller, call: &Call) -> Result<(ScriptHash, ScriptKey)
 
 pub async fn history(caller: &Caller, call: &Call) -> Outcome {
     let ((_, key), limit) = (script_of(caller, call)?, caller.server.limits.history);
-    caller.read(limit, move |index, limit| index.history(key, limit).map(json)).await?
+    let read = move |index: &Index, limit| index.history(key, limit).map(|all| (json(&all), all));
+    let (reply, history) = caller.read(limit, read).await?;
+    caller.note_history(&history);
+    reply
 }
 
 pub async fn pooled(caller: &Caller, call: &Call) -> Outcome {

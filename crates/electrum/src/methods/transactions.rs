@@ -12,7 +12,9 @@ use crate::session::Caller;
 pub async fn get(caller: &Caller, call: &Call) -> Outcome {
     let txid: Txid = call.required(0, "tx_hash")?;
     let is_verbose = call.optional(1, "verbose")?.unwrap_or(false);
-    let found: Outcome = caller.fetch("getrawtransaction", (txid, u8::from(is_verbose))).await;
+    let params = (txid, u8::from(is_verbose), caller.block_of(txid).await);
+    let fetch = || caller.fetch("getrawtransaction", params);
+    let found: Outcome = caller.server.old_blocks.patiently(fetch).await;
     if found.as_ref().is_err_and(|error| error.code == Code::NotFound) {
         // A node that is cut off cannot say that there is no such transaction.
         caller.fresh_tip().await?;

@@ -27,6 +27,19 @@ impl Node {
         let (clock, is_ready) = (self.clock, self.is_ready());
         let followers = if self.orders.takes_turns() { followers(&self.situation()) } else { 0 };
         let Self { orders, pool, peers, chain, blocks, gossip, outputs, .. } = self;
-        input(orders, &mut Context { clock, is_ready, followers, pool, peers, chain, blocks, gossip, outputs })
+        input(
+            orders,
+            &mut Context {
+                clock,
+                is_ready,
+                followers,
+                pool,
+                peers,
+                chain,
+                blocks,
+                gossip,
+                outputs,
+            },
+        )
     }
 }

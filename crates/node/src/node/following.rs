@@ -46,6 +46,20 @@ impl Node {
         &self.blocks
     }
 
+    /// The height of an old block that the node cannot give a client, now or soon: it has pruned it, or a snapshot
+    /// has skipped it and no peer sends it.
+    pub fn unavailable_height(&self) -> Option<u32> {
+        let wanted = self.chain.backfill_heights().start;
+        self.is_backfill_stuck().then_some(wanted).or(self.chain.given_up_height())
+    }
+
+    /// Whether it wants the blocks that a snapshot has skipped, and cannot get the next.
+    pub fn is_backfill_stuck(&self) -> bool {
+        let Self { chain, blocks, .. } = self;
+        let has_sources = || chain.skipped_bodies().all(|id| blocks.has_source(id, chain));
+        !(chain.backfill_heights().is_empty() || chain.is_backfilling() && has_sources())
+    }
+
     /// Whether better blocks than the tip have been awaited for so long that they must come before gossip.
     pub(super) fn is_tip_late(&self) -> bool {
         self.readiness.trails_for(&self.situation()) >= LATE_TIP
@@ -87,10 +101,12 @@ impl Node {
         if self.snapshots.poll_timeout() <= self.clock.now {
             self.drive_snapshots(Snapshots::advance);
         }
+        // A read can find that a block must be fetched, and sets no timer.
+        let is_block_wanted = self.chain.is_damaged() || !self.chain.asked_bodies().is_empty();
         if self.following.tick_at <= self.clock.now {
             self.following.tick_at = Moment::NEVER;
             self.chain.tick();
-        } else if self.poll_chain_timeout() > self.clock.now && !self.chain.is_damaged() {
+        } else if self.poll_chain_timeout() > self.clock.now && !is_block_wanted {
             return;
         }
         self.drive_blocks(Blocks::advance);

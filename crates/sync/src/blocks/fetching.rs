@@ -22,6 +22,8 @@ const MAX_TXS_AHEAD: u32 = 200_000;
 const MAX_BYTES_AHEAD: u64 = 32 << 20;
 /// Blocks that our disk has lost are fetched again this many at a time.
 const MAX_LOST_BLOCKS: usize = 2;
+/// Old blocks that clients wait for are fetched this many at a time.
+const MAX_ASKED_BLOCKS: usize = 4;
 /// A block this many times smaller than the pool is cheaper to download than to look for.
 const TOO_SMALL_TO_MATCH: usize = 2_000;
 /// A block this many times larger than all that we hold is not worth its list of short ids.
@@ -47,6 +49,8 @@ impl Blocks {
             .collect();
         let mut lost = chain.lost_bodies(MAX_LOST_BLOCKS);
         lost.extend(chain.skipped_bodies());
+        let asked = chain.asked_bodies().into_iter().filter(|id| self.has_source(*id, chain));
+        lost.extend(asked.take(MAX_ASKED_BLOCKS));
         lost.extend(self.far.lacking());
         self.fetches.retain(|id, fetch| {
             let is_lacking = tree[*id].tx_count() == 0 && !lost.contains(id);
@@ -67,7 +71,14 @@ impl Blocks {
         }
     }
 
-    /// Fills the windows of the peers that are asked, earliest blocks first, and those that are not for our chain last.
+    /// Whether a peer says that it has a block. A stranger is believed only until it has failed us.
+    pub fn has_source(&self, block: HeaderId, chain: &Chain) -> bool {
+        let mut peers = self.neighbours.values();
+        peers.any(|peer| peer.has(block, chain) && (!peer.is_stranger() || peer.strikes == 0))
+    }
+
+    /// Fills the windows of the peers that are asked, earliest blocks first. Those that the tip does not need
+    /// come last, and of them first those that clients wait for.
     pub(super) fn send_requests(&mut self, context: &mut Context<'_>) {
         let chain = &*context.chain;
         if self.fetches.is_empty() || !chain.has_room() {
@@ -75,9 +86,11 @@ impl Blocks {
         }
         let (mut txs_ahead, mut bytes_ahead) = (0, 0);
         let mut fetches: Vec<_> = self.fetches.iter_mut().collect();
+        let asked = chain.asked_bodies();
         fetches.sort_by_key(|(id, _)| {
-            self.far.lacking() == Some(**id)
-                || chain.backfill_heights().contains(&chain.tree()[**id].height())
+            let can_wait = self.far.lacking() == Some(**id)
+                || chain.backfill_heights().contains(&chain.tree()[**id].height());
+            (can_wait, !asked.contains(id))
         });
         for (&id, fetch) in fetches {
             let chain = &*context.chain;

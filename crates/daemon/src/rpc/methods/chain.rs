@@ -35,7 +35,8 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "`{chain, blocks, headers, bestblockhash, bits, target, difficulty, time, \
                  mediantime, verificationprogress, initialblockdownload, chainwork, size_on_disk, \
-                 pruned, pruneheight?, unjudged?, refused?, builders_heard, heartbeat_age_s, \
+                 pruned, pruneheight?, unavailable_height?, unjudged?, refused?, \
+                 builders_heard, heartbeat_age_s, \
                  may_be_stale, warnings}`. `builders_heard` counts the ready builders that were heard in the \
                  last 14 s, and `heartbeat_age_s` is the age of the newest word, or null. `may_be_stale` \
                  is true if the node may have missed blocks. `unjudged` counts the saved \
@@ -139,6 +140,7 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         size_on_disk: u64,
         pruned: bool,
         pruneheight: Option<u32>,
+        unavailable_height: Option<u32>,
         unjudged: Option<u64>,
         refused: Option<u64>,
         #[serde(flatten)]
@@ -171,6 +173,7 @@ fn getblockchaininfo(node: &Node) -> Outcome {
         size_on_disk: chain.size_on_disk(),
         pruned,
         pruneheight: pruned.then_some(first_kept),
+        unavailable_height: node.unavailable_height(),
         unjudged: Some(node.saved_stats().unjudged).filter(|count| *count > 0),
         refused: Some(node.saved_stats().refused).filter(|count| *count > 0),
         freshness: node.freshness().into(),
@@ -218,7 +221,8 @@ fn getblock(args: &Args) -> Result<Plan, RpcError> {
     let Verbosity(verbosity) = args.optional("verbosity")?.unwrap_or(Verbosity(1));
     Ok(Plan::read(move |node| {
         let (chain, id) = (node.chain(), find_block(node.chain(), &hash)?);
-        let (reader, header) = (body_of(chain, id)?, Header::new(chain, id));
+        let reader = if verbosity < 2 { body_of(chain, id) } else { indexed_body_of(chain, id) }?;
+        let header = Header::new(chain, id);
         let history = chain.is_active(id).then(|| chain.history());
         match verbosity {
             0 => Answer::from_disk(move || {
@@ -333,15 +337,24 @@ pub(super) fn find_block(chain: &Chain, hash: &BlockHash) -> Result<HeaderId, Rp
     chain.tree().find(hash).ok_or_else(|| Code::NotFound.because("Block not found"))
 }
 
+/// A block's transactions. One that a snapshot has skipped is fetched for the caller's next try.
 pub(super) fn body_of(chain: &Chain, id: HeaderId) -> Result<BlockReader, RpcError> {
-    if chain.is_backfilling() && chain.backfill_heights().contains(&chain.tree()[id].height()) {
-        return Err(Code::NotReady.because(BACKFILLING));
-    }
+    chain.ask_for_body(id);
     chain.reader(id).ok_or_else(|| match chain.tree()[id].tx_count() {
+        _ if is_coming(chain, id) => Code::NotReady.because(BACKFILLING),
         0 if chain.is_active(id) => RpcError::pruned(),
         0 => Code::Misc.because("Block not available (not fully downloaded)"),
         _ => RpcError::pruned(),
     })
+}
+
+/// The same for a caller that also needs the coins that the block spends, and so all the blocks before it.
+pub(super) fn indexed_body_of(chain: &Chain, id: HeaderId) -> Result<BlockReader, RpcError> {
+    if is_coming(chain, id) { Err(Code::NotReady.because(BACKFILLING)) } else { body_of(chain, id) }
+}
+
+fn is_coming(chain: &Chain, id: HeaderId) -> bool {
+    chain.is_backfilling() && chain.backfill_heights().contains(&chain.tree()[id].height())
 }
 
 const BACKFILLING: &str =

@@ -13,7 +13,7 @@ use ferro_wire::snapshot::{Certificate, SnapshotMessage};
 use ferro_wire::{Message, Purpose};
 
 use super::{chain_of, generate, layout, payment, publish};
-use crate::rig::Rig;
+use crate::rig::{Rig, contact};
 
 /// One builder, and relays that link to it and keep two blocks.
 fn pruning(relays: usize) -> Vec<Settings> {
@@ -127,6 +127,40 @@ fn a_new_node_starts_from_a_snapshot_and_then_fetches_the_old_blocks() {
     assert!(rig.happens(60, |rig| rig.node(3).chain().pruned_height() == 0));
     assert!(rig.node(3).chain().confirmed_tx(&txs[400].txid(), 0).is_some());
     assert_eq!([2, 3].map(|relay| rig.piece_ids(relay).len()), [0, 0]);
+}
+
+#[test]
+fn an_old_block_that_a_client_asks_for_is_fetched_first_and_one_that_no_peer_has_is_reported() {
+    let mut settings = layout(1, 2, &[(1, 0), (2, 1)]);
+    settings[1].chain.keep_blocks = Some(24);
+    let mut rig = chain_of(settings, 200);
+    rig.hosts[2].may_restart = true;
+    rig.restart_emptied(2);
+    assert_eq!(rig.first_answer(2, 60), Some(200));
+    assert_eq!(rig.node(2).chain().backfill_heights(), 1..201);
+    assert_eq!([0, 1, 2].map(|host| rig.node(host).unavailable_height()), [None, Some(1), Some(1)]);
+    assert_eq!([1, 2].map(|host| rig.node(host).is_backfill_stuck()), [false, true]);
+
+    let comes = |rig: &mut Rig, height| {
+        let id = rig.node(2).chain().active_at(height).unwrap();
+        rig.node(2).chain().ask_for_body(id);
+        rig.happens(1, |rig| rig.node(2).chain().reader(id).is_some())
+    };
+    assert!((100..110).all(|height| !comes(&mut rig, height)));
+    assert!(comes(&mut rig, 190));
+    rig.run_s(5);
+
+    rig.hosts[2].settings.peers.addnode.push(contact(0));
+    rig.delay = Duration::from_millis(100);
+    rig.restart(2);
+    rig.first_answer(2, 10);
+    assert!(rig.happens(2, |rig| rig.node(2).unavailable_height().is_none()));
+    assert!(comes(&mut rig, 150));
+    assert!(rig.node(2).chain().backfill_heights().start < 100);
+    assert!(rig.happens(120, |rig| {
+        assert!(!rig.node(2).is_backfill_stuck());
+        rig.node(2).chain().pruned_height() == 0
+    }));
 }
 
 #[test]
