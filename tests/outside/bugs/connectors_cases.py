@@ -426,6 +426,68 @@ def a_node_that_lacks_old_transactions_does_not_pass_for_fit():
                     f"/health is 200 with no warning, and the server's monitor call succeeds, but a channel's sync gets {outcome(sync)}")
 
 
+def keeps(blocks):
+    return f"[chain]\nkeep_blocks = {blocks}\n"
+
+
+def transactions(server, number):
+    """A script's transactions, fetched as LDK does."""
+    with Wallet(server) as wallet:
+        return [wallet.call("blockchain.transaction.get", txid) for txid, _ in wallet.history(script(number))]
+
+
+def confirmed_sat(server, number):
+    with Wallet(server) as wallet:
+        return wallet.call("blockchain.scripthash.get_balance", scripthash(script(number)))["confirmed"]
+
+
+@case
+def old_transactions_that_a_wallet_asks_for_are_fetched_first():
+    """The only peer lacks the first blocks, so none comes in its turn. The snapshot has forgotten the spent transaction."""
+    net = Net(1, 2)
+    with net as (builder, relay, peer):
+        builder.start().reaches(0)
+        peer.start(addnode=[builder], settings=keeps(400)).reaches(0)
+        server = Electrum(net, relay.start(addnode=[builder]).reaches(0)).start()
+        unspent, spent = Pay([coin(0)], 500, [script(1)]), Pay([coin(1)], 500, [script(2)])
+        builder.mine(700), builder.block(unspent), builder.block(spent), builder.block(spender := Pay([spent.out(0)], 500, [script(3)]))
+        builder.mine(330)
+        server.reaches(builder.height()), peer.reaches(builder.height())
+
+        def is_served():
+            asked = [outcome(transactions, server, 1), outcome(confirmed_sat, server, 2), outcome(transactions, server, 2)]
+            return asked == [[unspent.hex], 0, [spent.hex, spender.hex]]
+        need(is_served(), "the control did not sync")
+        wait(lambda: peer.getblockchaininfo()["pruneheight"] > 600, "the peer to prune")
+        relay.kill()
+        shutil.rmtree(relay.data / "chain")
+        relay.start(addnode=[peer], published=[]).reaches(builder.height(), 60)
+        promise(happens(is_served, 20), f"a wallet's sync gets {outcome(transactions, server, 1)} and {outcome(transactions, server, 2)}")
+        promise(happens(lambda: relay.health()[0] == 503 and server.height() is None, 10), "no peer has the first block, and all seems well")
+        relay.addnode(f"{builder.id}@127.0.0.1:{builder.port}", "add")
+        promise(happens(lambda: relay.health()[0] == 200 and server.height(), 30), "they stay unfit beside a peer that has every block")
+
+
+@case
+def a_server_is_unfit_behind_a_pruned_node_unless_its_group_has_the_blocks():
+    net = Net(1, 3)
+    with net as (builder, whole, *pruned):
+        gateway = start_group(builder.start().reaches(0), [whole, *pruned], keeps(24))
+        whole.kill()
+        config = whole.dir / "node.toml"
+        config.write_text(config.read_text().replace(keeps(24), ""))
+        whole.again().reaches(0)
+        lone, shared = (Electrum(net, node).start().reaches(0) for node in (pruned[0], gateway))
+        builder.block(funding := Pay([coin(0)], 500, [script(1)]))
+        builder.mine(19)
+        lone.reaches(20), shared.reaches(20)
+        builder.mine(10)
+        wait(lambda: all(node.getblockchaininfo()["pruneheight"] > 1 for node in pruned), "the pruning")
+        promise(happens(lambda: lone.height() is None, 10), "its monitor call succeeds, and a wallet cannot sync")
+        promise(happens(lambda: shared.height() == 30 and outcome(transactions, shared, 1) == [funding.hex], 10), "the group's server is unfit")
+        promise(pruned[0].health()[0] == 200, "a node is unhealthy for pruning")
+
+
 @case
 def closes_sent_singly_reach_the_builder_in_time_without_a_majority():
     net = Net(1, 3)
