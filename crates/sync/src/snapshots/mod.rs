@@ -317,10 +317,8 @@ impl Snapshots {
                 let (height, bytes) = (offer.snapshot.height(), offer.snapshot.bytes());
                 tracing::info!(height, bytes, "fetching a snapshot of the coins");
                 self.download = Some(Download::new(offer.snapshot.clone(), Some(offer), now));
-            } else if self.download.is_none() && std::mem::take(&mut self.is_suspect) {
-                let layers = self.shelf.layers();
-                self.download =
-                    (!layers.is_empty()).then(|| Download::new(Snapshot { layers }, None, now));
+            } else {
+                self.begin_mending(self.shelved_for(need, chain).cloned(), now);
             }
         }
         let lacks_pieces =
@@ -335,6 +333,21 @@ impl Snapshots {
                     break;
                 }
             }
+        }
+    }
+
+    /// Looks for the node's own pieces, if some may be missing. A snapshot that is `needed` waits for no other: no
+    /// peer has the layers of an undone branch.
+    fn begin_mending(&mut self, needed: Option<Snapshot>, now: Moment) {
+        let is_in_the_way = |download: &mut Download| {
+            download.certificate.is_none()
+                && needed.as_ref().is_some_and(|needed| *needed != download.snapshot)
+        };
+        self.is_suspect |= self.download.take_if(is_in_the_way).is_some();
+        if self.download.is_none() && std::mem::take(&mut self.is_suspect) {
+            let snapshot = needed.unwrap_or_else(|| Snapshot { layers: self.shelf.layers() });
+            self.download =
+                (!snapshot.layers.is_empty()).then(|| Download::new(snapshot, None, now));
         }
     }
 
