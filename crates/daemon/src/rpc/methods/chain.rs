@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::time::Instant;
 
-use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError};
+use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, HeaderId, InvalidateError, OutPoint};
 use ferro_node::{BlockCall, Call, Node, Reply};
 use ferro_rpc::limit::long_poll;
 use ferro_rpc::methods::WAIT_FOR_NEW_BLOCK;
@@ -359,6 +359,16 @@ fn is_coming(chain: &Chain, id: HeaderId) -> bool {
 
 const BACKFILLING: &str =
     "The node has started from a snapshot, and is still fetching the old blocks";
+
+/// The error for an output whose transaction a snapshot may have left out.
+pub(super) fn may_be_forgotten(chain: &Chain, outpoint: OutPoint) -> RpcError {
+    match chain.is_backfilling() {
+        true => Code::NotReady.because(BACKFILLING),
+        false => Code::Misc.because(format!(
+            "{outpoint} is not unspent, and may have been spent in a block that the node lacks"
+        )),
+    }
+}
 
 /// The error for a transaction that the chain does not find.
 pub(super) fn not_in_chain(chain: &Chain, message: &'static str) -> RpcError {

@@ -8,7 +8,7 @@ use ferro_chain::{ChainView, History, Tx, Txid};
 use ferro_node::{Node, PoolChange, StorageError};
 use ferro_pool::Survey;
 
-use super::chain::{body_of, find_block};
+use super::chain::{find_block, indexed_body_of};
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::feed::{BlockScripts, MAX_POOL_ENTRIES, PackedScripts, PoolChanges, PoolEntry};
@@ -66,7 +66,7 @@ fn getblockscripts(args: &Args) -> Result<Plan, RpcError> {
         if !chain.is_active(id) {
             return Err(not_active());
         }
-        let (reader, history) = (body_of(chain, id)?, chain.history());
+        let (reader, history) = (indexed_body_of(chain, id)?, chain.history());
         let (header, tx_count) = (*chain.tree()[id].header().header(), reader.tx_count());
         let page_txs = reader.txs_in(PAGE_BYTES) as u32;
         let page_count = tx_count.div_ceil(page_txs);

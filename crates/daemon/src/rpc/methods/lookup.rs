@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::json;
 use serde_with::skip_serializing_none;
 
-use super::chain::{body_of, find_block, not_in_chain};
+use super::chain::{body_of, find_block, indexed_body_of, not_in_chain};
 use crate::rpc::amount::Coins;
 use crate::rpc::args::{Args, Verbosity};
 use crate::rpc::error::{Code, RpcError};
@@ -141,7 +141,8 @@ impl Found {
 }
 
 fn confirmed(chain: &Chain, block: HeaderId, search: Search, verbosity: u32) -> Outcome {
-    let (reader, time) = (body_of(chain, block)?, chain.tree()[block].header().header().time);
+    let reader = if verbosity < 2 { body_of(chain, block) } else { indexed_body_of(chain, block) }?;
+    let time = chain.tree()[block].header().header().time;
     let history = (verbosity > 1 && chain.is_active(block)).then(|| chain.history());
     let place = Confirmation {
         in_active_chain: matches!(search, Search::Txid(_)).then(|| chain.is_active(block)),
@@ -149,6 +150,13 @@ fn confirmed(chain: &Chain, block: HeaderId, search: Search, verbosity: u32) -> 
         confirmations: chain.confirmations(block).unwrap_or(0),
         time,
         blocktime: time,
+    };
+    // The whole block is read only for a transaction that the chain cannot place in it.
+    let search = match search {
+        Search::Txid(txid) => (chain.locate(&txid))
+            .filter(|at| chain.active_at(at.height) == Some(block))
+            .map_or(search, |at| Search::Index(at.index)),
+        Search::Index(_) => search,
     };
     Answer::from_disk(move || {
         let tx = match search {
@@ -172,7 +180,8 @@ fn confirmed(chain: &Chain, block: HeaderId, search: Search, verbosity: u32) -> 
 fn getindexinfo(args: &Args) -> Result<Plan, RpcError> {
     let is_shown = args.optional::<String>("index_name")?.is_none_or(|name| name == "txindex");
     Ok(Plan::read(move |node| {
-        let index = json!({"synced": true, "best_block_height": node.chain().tip().height});
+        let synced = node.chain().backfill_heights().is_empty();
+        let index = json!({"synced": synced, "best_block_height": node.chain().tip().height});
         Answer::of(if is_shown { json!({"txindex": index}) } else { json!({}) })
     }))
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
 
+use super::chain::may_be_forgotten;
 use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, Lazy};
@@ -95,6 +96,11 @@ fn find_spenders(node: &Node, outputs: Vec<OutPoint>, gone: Gone, with_hex: bool
     let pooled = outputs.iter().map(|outpoint| node.unconfirmed_spender(*outpoint));
     let pooled: Vec<_> =
         pooled.collect::<Result<_, _>>().map_err(|error| storage_failed(&error))?;
+    for outpoint in gone.unplaced {
+        if node.unconfirmed_tx(outpoint.txid).map_err(|error| storage_failed(&error))?.is_none() {
+            return Err(may_be_forgotten(node.chain(), outpoint));
+        }
+    }
     let search = BlockSearch::new(node.chain(), gone.made_at);
     let (items, reads_disk) =
         (if with_hex { usize::MAX } else { outputs.len() }, !search.blocks.is_empty());
@@ -122,6 +128,8 @@ struct Gone {
     looked_up: usize,
     /// Each with the height from which it could be spent.
     made_at: HashMap<OutPoint, u32>,
+    /// Those whose transactions the chain does not know, if it may have forgotten some.
+    unplaced: Vec<OutPoint>,
 }
 
 impl Gone {
@@ -137,8 +145,12 @@ impl Gone {
         };
         let end = outputs.len().min(self.looked_up + OUTPUTS_PER_SLICE);
         let slice = &outputs[std::mem::replace(&mut self.looked_up, end)..end];
-        let gone = slice.iter().filter(|outpoint| chain.coin(outpoint).is_none());
-        self.made_at.extend(gone.filter_map(|coin| Some((*coin, made_at(coin)?))));
+        for coin in slice.iter().filter(|outpoint| chain.coin(outpoint).is_none()) {
+            match made_at(coin) {
+                Some(height) => _ = self.made_at.insert(*coin, height),
+                None => self.unplaced.extend(chain.has_forgotten().then_some(coin)),
+            }
+        }
         end == outputs.len()
     }
 }
