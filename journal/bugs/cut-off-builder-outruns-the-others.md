@@ -1,26 +1,35 @@
 # cut-off-builder-outruns-the-others
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of the core
 - **Cases:** `one_cut_off_builder_does_not_undo_the_others_blocks`
-- **Tests:** none
+- **Tests:** `a_minority_of_builders_never_has_a_branch_that_would_undo_settled_blocks`, `the_chain_keeps_its_pace_with_half_of_the_builders_and_half_its_pace_with_fewer`
 
-## Known issue
+## How it showed
 
-In a network of few builders, one that was cut off can undo every block that the others made meanwhile, and payments that had confirmed can then be lost.
+Blocks were timed, and one of three builders was cut off. A wallet on the other side made 80 payments, each from the last one's change. They confirmed, and their records ended after 24 blocks. The cut healed in that builder's turn.
 
-## Conditions
-
-Blocks are timed, and one of three builders is cut off. A wallet on the other side makes 80 payments, each from the last one's change. They confirm, and their records end after 24 blocks. The cut heals in that builder's turn.
-
-Every node then follows its empty branch. Only 64 of the payments fit a cluster again, and no node has the other 16. With default settings, 26 and 28 blocks were undone in two runs of two. The case sets `saved.keep_blocks = 2` to save time, and failed three times of three. If the builder is paused instead, nothing is lost.
-
-By reading, a rescue that confirmed in time also confirms again only after its deadline, and a pool that is too small for the undone blocks loses payments too.
+Every node then followed its empty branch. Only 64 of the payments fitted a cluster again, and no node had the other 16. With default settings, 26 and 28 blocks were undone in two runs of two.
 
 ## Cause
 
-A builder steps in for every turn that seems missed, whether or not it hears anyone (`crates/node/src/building/schedule.rs`, `wait`, and `take_turn` in `mod.rs`). A round of 60 s has room for six builders. So one of up to six makes a block in every round by itself, and leads whenever its turn comes first. By reading, seven of forty can do the same if they are evenly spaced.
+A builder stepped in for every turn that seemed missed, whether or not it heard anyone. So one of up to six made a block in every round by itself. In a larger network the majority left rounds empty where six absent builders came in a row.
 
-Records end by the blocks that most builders have (`agreed_height` in `crates/node/src/builders.rs`), which is safe only if a minority's branch grows more slowly. At an interval of 2 s a lone builder gets two rounds of three, and nothing was lost.
+Records end by the blocks that most builders have, which is safe only if a minority's branch grows more slowly.
+
+## Fix
+
+A builder counts another as present if a fresh heartbeat shows it on this branch, at most one block behind.
+
+- While fewer than half are present, it leaves a round empty after each block.
+- The absent builders share half of a round's grace periods, so those that are present reach every round.
+
+Two other rules were worked through, and not built. If a minority took only its own turns, 19 neighbours of 40 would make 19 blocks while the others made five, and a sole survivor would make one in 40 minutes. Going by silence alone takes 14 s, which is several blocks at a short interval, and misses a builder that hears heartbeats but gets no blocks.
+
+## Cost
+
+While most builders are dead, blocks come at half the pace, since the survivors cannot tell that from a cut. Exactly half keep the full pace: no record ends on the other side then. No rule of validity changed, and `generatetoaddress` is not slowed.
+
+A minority can still lead in the first rounds of a cut. In the test it could undo at most one block among three or five builders, and at most three among seven or 13. It also wins if it goes on while every other builder stays down.

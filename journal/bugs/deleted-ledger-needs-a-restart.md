@@ -1,20 +1,24 @@
 # deleted-ledger-needs-a-restart
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang
 - **Found by:** a model's trial on real processes
 - **Cases:** `running_relay_replaces_a_deleted_ledger`
-- **Tests:** none
+- **Tests:** `a_ledger_or_log_that_is_deleted_under_an_open_store_is_put_back`, `running_relay_replaces_a_deleted_ledger`
 
-## Known issue
+## How it showed
 
-If `chain/ledger` or `chain/log` is deleted while a node runs, it stores no more blocks, and can stop following the chain. Restart it if `/health` says that blocks cannot be written although the disk has room.
-
-## Conditions
-
-It happens to builders and to relays, pruning or not. Packages are still saved and delivered, and a restart mends it. In a random trial, a pruning relay logged a missing file in `chain` for the 90 s that it was given, and stayed behind the tip.
+After `chain/ledger` or `chain/log` was deleted, a running node stored no more blocks. In a random trial, a pruning relay logged a missing file for the 90 s that it was given, and stayed behind the tip.
 
 ## Cause
 
-Each commit opens those files anew. A missing one counts as a failing disk and not as damage, so the commit is tried again every two seconds. Adopting a snapshot opens them too, and fails in the same way.
+Each commit opens those files anew. A missing one counted as a failing disk, so the commit was tried again every two seconds.
+
+## Fix
+
+The node still has the deleted file open. It copies that back to its name, and restarts itself. Calling it damage would have been less code, but the blocks' files point into the ledger, and a sole builder would lose the only chain. A file that is only moved aside is still waited for.
+
+## Cost
+
+The copy needs room for a second ledger until the restart. Without that room the store counts as damaged, and the chain is fetched again.

@@ -1,20 +1,26 @@
 # snapshot-hides-an-outputs-spender
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of the core
-- **Cases:** `a_node_from_a_snapshot_does_not_call_a_spent_output_unspent`
-- **Tests:** none
+- **Cases:** `a_node_from_a_snapshot_does_not_call_a_spent_output_unspent`, `forgotten_output_is_not_shown_without_a_spender`
+- **Tests:** `forgotten_output_is_not_shown_without_a_spender`
 
-## Known issue
+## How it showed
 
-At a node that started from a snapshot, `gettxspendingprevout` can answer for an old, spent output as if nothing had spent it.
+A channel was funded in block 1 and closed in block 1,022. A pruning relay started from the snapshot of block 1,024. With `mempool_only` false, `gettxspendingprevout` named no spender and gave no error.
 
-## Conditions
-
-A channel is funded in block 1 and closed in block 1,022. A pruning relay starts from the snapshot of block 1,024. With `mempool_only` false, it names no spender and gives no error, although the method's help promises error -1 for a spend in a pruned block. A pruning relay that read the blocks names the spender.
+The independent test of the interfaces found the same at a relay that was still fetching old blocks. There `getindexinfo` also said `synced`.
 
 ## Cause
 
-A snapshot leaves out a fully spent transaction that is 288 blocks old, however lately it was spent (`crates/sync/src/snapshots/pieces.rs`, `push`). `BlockSearch::new` takes an output whose transaction it cannot find for one that never existed, and does not ask `has_forgotten` (`crates/daemon/src/rpc/methods/spends.rs`).
+A snapshot leaves out a fully spent transaction that is 288 blocks old, however lately it was spent. The search took an output whose transaction it could not find for one that never existed.
+
+## Fix
+
+At a node that may have forgotten transactions, such an output is an error: -28 while the old blocks are coming, and otherwise -1. `synced` is false until they have come.
+
+## Cost
+
+Such a node gives that error for an output that never existed too, since it cannot tell the two apart.

@@ -1,20 +1,24 @@
 # stale-relay-refuses-for-confirmed-dust
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of the core
 - **Cases:** `a_stale_relay_does_not_refuse_a_sweep_for_its_parents_dust`
-- **Tests:** none
+- **Tests:** `a_relay_that_is_cut_off_refuses_nothing_for_what_its_pool_may_have_lost_to_a_block`
 
-## Known issue
+## How it showed
 
-A relay that is cut off can refuse a valid sweep with `missing-ephemeral-spends`, where it should answer -28.
-
-## Conditions
-
-A commitment with ephemeral dust is pooled, and confirms after the relay is cut off. A wallet sweeps its other output there while `may_be_stale` is true. The specification promises that "a refusal that a newer block could lift becomes -28". A relay that has the block accepts the sweep.
+A commitment with ephemeral dust was pooled, and confirmed after the relay was cut off. A wallet swept its other output there while `may_be_stale` was true, and got `missing-ephemeral-spends` in place of -28. A relay that had the block accepted the sweep.
 
 ## Cause
 
-`depends_on_tip` lacks this reason (`crates/node/src/node/readiness.rs`). By reading, it also lacks `too many potential replacements`, and a refusal for fee that comes with no quote.
+The list of refusals that a block could lift lacked this one, `too many potential replacements`, and a refusal for fee that has no quote.
+
+## Fix
+
+The list is turned round. A stale relay passes on a refusal only if every node would give it, if it lies in the call or in this node's disk, or if it has a quote. Any other is -28.
+
+## Cost
+
+A cut-off relay gives -28 for some packages that no block would have helped.
