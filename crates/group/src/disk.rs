@@ -6,6 +6,7 @@ use ferro_wire::{Reader, WireError, Writer};
 use raft::eraftpb::Entry;
 
 use crate::eras::Eras;
+use crate::lineage::Lineage;
 use crate::log::{Header, Log};
 use crate::message::{
     read_entry, read_group, read_position, write_entry, write_group, write_position,
@@ -13,7 +14,9 @@ use crate::message::{
 use crate::roster::Roster;
 
 pub(crate) const HEADER_KEY: u64 = 0;
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+/// That of 5c6418f6, whose header is followed by no lineage.
+const UNNAMED_VERSION: u8 = 2;
 
 /// What a member finds in the log's store when it starts.
 #[derive(Debug, Default)]
@@ -41,7 +44,15 @@ impl StoredLog {
 
     fn read(&mut self, key: u64, mut reader: Reader<'_>) -> Result<(), WireError> {
         if key == HEADER_KEY {
+            let version = reader.u8()?;
+            if ![VERSION, UNNAMED_VERSION].contains(&version) {
+                return Err(WireError::Invalid("version"));
+            }
             self.log.header = read_header(&mut reader)?;
+            self.log.lineage = match version {
+                VERSION => Lineage::read(&mut reader)?,
+                _ => Lineage::unnamed(self.log.header.base.index),
+            };
         } else if key <= self.log.header.base.index {
             match self.dropped.last_mut() {
                 Some(range) if range.end == key => range.end += 1,
@@ -57,20 +68,18 @@ impl StoredLog {
     }
 }
 
-pub(crate) fn encode_header(header: &Header) -> Vec<u8> {
+pub(crate) fn encode_header(Log { header, lineage, .. }: &Log) -> Vec<u8> {
     let mut bytes = vec![VERSION];
     write_group(&mut bytes, header.group)
         .varint(header.term)
         .u64(header.vote)
         .varint(header.commit);
     header.eras.write(header.roster.write(write_position(&mut bytes, header.base)));
+    lineage.write(&mut bytes);
     bytes
 }
 
 fn read_header(reader: &mut Reader<'_>) -> Result<Header, WireError> {
-    if reader.u8()? != VERSION {
-        return Err(WireError::Invalid("version"));
-    }
     Ok(Header {
         group: read_group(reader)?,
         term: reader.varint()?,

@@ -9,6 +9,7 @@
 //! | `message`, `sessions` | What members say, and how they discard the votes and acknowledgements of a run that is over. |
 //! | `recovery` | What a member must learn from the others before it votes or stands. |
 //! | `roster`, `eras` | Which members have what the log lacks, and where a resumed log may have lost commits. |
+//! | `lineage` | Which backups of the group the log is known to include. |
 //! | `refill` | The snapshot, in pieces, for a member that the log no longer reaches. |
 //! | `reads` | Confirmation that what is applied is all that was committed. |
 //! | `notes` | How much a member may ask of its leader at once. |
@@ -26,6 +27,7 @@ mod api;
 mod disk;
 mod eras;
 mod fitness;
+mod lineage;
 mod log;
 mod member;
 mod message;

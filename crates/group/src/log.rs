@@ -8,6 +8,7 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 use crate::GroupId;
 use crate::eras::Eras;
 pub(crate) use crate::eras::Position;
+use crate::lineage::Lineage;
 use crate::roster::Roster;
 
 impl Position {
@@ -33,6 +34,7 @@ pub(crate) struct Header {
 #[derive(Debug, Default)]
 pub(crate) struct Log {
     pub header: Header,
+    pub lineage: Lineage,
     pub voters: Vec<u64>,
     /// The snapshot that this member could start now.
     pub snapshot_at: Option<Position>,
@@ -100,6 +102,7 @@ impl Log {
     /// Drops every entry, and goes on from `base`.
     pub fn restart_at(&mut self, base: Position) {
         self.entries.clear();
+        self.lineage = Lineage::after_snapshot(base.index);
         (self.header.base, self.header.commit) = (base, base.index);
     }
 

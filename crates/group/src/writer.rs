@@ -129,7 +129,7 @@ impl Writer {
             .cloned()
             .flatten()
             .chain(last.index + 1..=self.highest_key);
-        let mut changes = vec![(HEADER_KEY, Some(encode_header(&log.header)))];
+        let mut changes = vec![(HEADER_KEY, Some(encode_header(log)))];
         changes.extend(gone.map(|key| (key, None)).chain(entries));
         self.highest_key = self.highest_key.max(last.index);
         let batch = std::mem::take(&mut self.next);

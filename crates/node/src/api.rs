@@ -148,6 +148,8 @@ pub enum Call {
     ResumeGroup,
     /// A router reaches this member and not its leader, so ask that to hand over.
     ClaimLead,
+    /// Log that the group has been given all of a backup which included these [runs](crate::Node::group_runs).
+    NoteRestored(Vec<(u64, u64)>),
     /// Add or remove a peer, or close links.
     Peers(PeerCommand),
 }

@@ -1,13 +1,13 @@
 //! Whose records a copy has, and the one comparison between two copies.
 
-use ferro_node::{GroupStatus, Node};
+use ferro_node::{Call, GroupStatus, Node};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::Backend;
 use super::args::{self, FromArg};
 use super::error::RpcError;
-use super::member::{MemberRequest, require_all_records};
+use super::member::{MemberRequest, if_judged, require_all_records};
 use super::plan::not_written;
 use super::reply::on_worker;
 use crate::storage::{Identity, Reach};
@@ -21,7 +21,7 @@ pub struct Origin {
     pub position: u64,
     /// False if the node may have lost records, or is a member that may lack committed ones.
     pub complete: bool,
-    /// How far a lone node has the records of each of its runs, ending with the present one.
+    /// How far it has the records of each run of the node, or of its leaders, ending with the present one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub runs: Vec<Reach>,
 }
@@ -31,7 +31,9 @@ impl Origin {
         let complete = require_all_records(node, member).is_ok();
         let (id, position, runs) = match node.group() {
             Some(GroupStatus { id: Some(id), applied, .. }) => {
-                (faster_hex::hex_string(&id), applied, Vec::new())
+                let runs =
+                    node.group_runs().into_iter().map(|(run, position)| Reach { run, position });
+                (faster_hex::hex_string(&id), applied, runs.collect())
             }
             _ => {
                 let position = node.saved_position();
@@ -65,9 +67,14 @@ pub(super) struct Restored {
 }
 
 impl Restored {
-    /// Notes that on the disk, if the copy is of this data directory.
+    /// Notes that on the disk, if the copy is of this data directory, or in the log, if it is of this group.
     pub(super) async fn note(self, backend: &Backend) -> Result<(), RpcError> {
         let (store, copy) = (backend.store.clone(), self.restored);
+        let group = backend.node.read(|node| node.group()?.id).await?;
+        if group.is_some_and(|id| faster_hex::hex_string(&id) == copy.id) {
+            let runs = copy.reaches().map(|Reach { run, position }| (run, position)).collect();
+            return if_judged(backend.node.call(Call::NoteRestored(runs)).await?).map(drop);
+        }
         let note = move || match copy.id == store.id().to_string() {
             true => store.runs.note_restored(&Vec::from_iter(copy.reaches())),
             false => Ok(()),

@@ -25,7 +25,7 @@ pub struct Reach {
 }
 
 impl Reach {
-    /// That of a group's log, which has no runs, and of releases that named none.
+    /// That of releases that named none.
     pub fn unnamed(position: u64) -> Self {
         Self { run: 0, position }
     }

@@ -145,6 +145,7 @@ impl Member {
 
     pub(super) fn begin_refill(&mut self, to: NodeId, upto: Position) {
         tracing::info!(member = %to, index = upto.index, "sending a snapshot");
+        self.leadership.has_named_run = false;
         self.outgoing.retain(|refill| refill.to != to);
         self.outgoing.push(Outgoing::new(
             to,

@@ -43,6 +43,8 @@ pub(super) struct Leadership {
     is_judging: bool,
     has_judged: bool,
     has_named_group: bool,
+    /// Whether it has logged its [lineage](crate::lineage) since it last began a snapshot.
+    pub has_named_run: bool,
     /// When it stops judging, if a better member is there.
     hands_over_at: Option<Moment>,
     heeds_claims_from: Moment,
@@ -61,6 +63,7 @@ impl Leadership {
             is_judging: false,
             has_judged: false,
             has_named_group: false,
+            has_named_run: false,
             hands_over_at: None,
             heeds_claims_from: now + LEAST_TENURE,
             claim: None,
@@ -102,6 +105,17 @@ impl Member {
         }
         self.raft.propose(Vec::new(), entry).or(Err(NotLeader))?;
         Ok(self.last().index)
+    }
+
+    /// Logs that the state has been given all of a copy which included these [runs](Self::runs).
+    pub fn note_restored(&mut self, runs: &[(u64, u64)]) -> Result<(), NotLeader> {
+        (self.may_judge() && self.name_run(runs)).then_some(()).ok_or(NotLeader)
+    }
+
+    fn name_run(&mut self, restored: &[(u64, u64)]) -> bool {
+        let context = self.log().lineage.naming(self.sessions.run, restored);
+        self.leadership.has_named_run = self.raft.propose(context, Vec::new()).is_ok();
+        self.leadership.has_named_run
     }
 
     /// Asks the leader to hand over to this member, because a client reaches this one and not that. It does so
@@ -235,6 +249,9 @@ impl Member {
         if !self.leads() {
             return;
         }
+        if self.leadership.is_judging && !self.leadership.has_named_run {
+            self.name_run(&[]);
+        }
         let applied = self.log().position_of(self.state.applied);
         self.raft.mut_store().snapshot_at = applied;
         let is_handing_over = self.raft.raft.lead_transferee.is_some()
@@ -243,6 +260,9 @@ impl Member {
             return;
         }
         if self.log().header.group.is_some() {
+            if !self.leadership.has_named_run {
+                self.name_run(&[]);
+            }
             (self.leadership.is_judging, self.leadership.is_untold) = (true, true);
             (self.leadership.has_judged, self.state.catches_up_at) = (true, None);
             self.doubt.token = None;

@@ -20,6 +20,11 @@ impl Member {
         self.raft.raft.raft_log.committed.max(self.state.applied)
     }
 
+    /// The name of each leader's run, and the index up to which the state includes it. The latest is last.
+    pub fn runs(&self) -> Vec<(u64, u64)> {
+        self.log().lineage.at(self.state.applied)
+    }
+
     /// Whether member `id` is this one, or has spoken lately.
     pub fn is_linked(&self, id: NodeId) -> bool {
         id == self.me || self.sessions.heard(self.now).any(|(other, _)| other == id)

@@ -66,6 +66,7 @@ impl Member {
         if ready.must_sync() {
             self.writer.note_header();
         }
+        ready.committed_entries().iter().for_each(|entry| log.lineage.note(entry));
         if log.header.group.is_none() {
             log.header.group = ready
                 .committed_entries()

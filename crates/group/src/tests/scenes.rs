@@ -19,7 +19,7 @@ pub(super) fn working(size: usize, seed: u64) -> (World, Vec<usize>) {
     (world, (0..size).map(|offset| (leader + offset) % size).collect())
 }
 
-fn restart(world: &mut World, at: usize, disk: Option<Disk>) {
+pub(super) fn restart(world: &mut World, at: usize, disk: Option<Disk>) {
     world.kill(at);
     disk.into_iter().for_each(|disk| world.machines[at].disk = disk);
     world.start(at);

@@ -22,6 +22,11 @@ impl Node {
         self.group.as_ref()?.member.left_out()
     }
 
+    /// Each run of its group's leaders, and the index up to which this member includes that. The latest is last.
+    pub fn group_runs(&self) -> Vec<(u64, u64)> {
+        self.group.as_ref().map(|group| group.member.runs()).unwrap_or_default()
+    }
+
     /// Whether a link carries the group's log.
     pub fn is_group_link(&self, link: LinkId) -> bool {
         self.group.as_ref().is_some_and(|group| group.owns(link))
@@ -61,6 +66,13 @@ impl Node {
         match self.group.as_mut().map(|group| group.begin_read(id, reads_pool, self.clock.now)) {
             Some(true) => {}
             None if !reads_pool || self.saved.has_offered() => self.reply(id, Reply::Done),
+            _ => self.reply(id, Reply::Saved(SavedReply::NotLeader)),
+        }
+    }
+
+    pub(super) fn note_restored(&mut self, id: CallId, runs: &[(u64, u64)]) {
+        match self.group.as_mut().map(|group| group.member.note_restored(runs)) {
+            Some(Ok(())) => self.handle_read_barrier(id, false),
             _ => self.reply(id, Reply::Saved(SavedReply::NotLeader)),
         }
     }

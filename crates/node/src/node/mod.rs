@@ -343,6 +343,7 @@ impl Node {
             }
             Call::ReadBarrier => self.handle_read_barrier(id, false),
             Call::PoolBarrier => self.handle_read_barrier(id, true),
+            Call::NoteRestored(runs) => self.note_restored(id, &runs),
             Call::ClaimLead => {
                 self.group.iter_mut().for_each(|group| group.member.claim_lead());
                 self.reply(id, Reply::Done);
