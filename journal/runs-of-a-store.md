@@ -22,6 +22,21 @@ Each start draws a name. The file `runs` says how far the store includes each ea
 
 A backup replaces only a file that it includes, and a restore skips only a file that the node includes.
 
+## Groups
+
+At first a group had one unnamed run, so [one that had lost commits overwrote its backup](bugs/group-that-lost-commits-overwrites-its-backup.md). These were weighed by reading:
+
+| Name | Verdict |
+|---|---|
+| The term | Old disks count terms again too. |
+| The era | It changes at a `resumegroup`, but not when all disks are old. |
+| Each member's own run | The next leader would not know it, and would refuse to replace a sound backup. |
+| **The leader's run, in an entry** | Every member has the same list. |
+
+The entry has no data, so the saved records never see it, and the list is kept with the log's header. A run ends at the last entry of its own term. Ending it just before the next name would count an election's empty entry as the lost one that had its index.
+
+A snapshot skips those entries. So each repeats the whole list, and a leader logs another whenever it begins a snapshot. If a member leads before it has that, its list says that runs are forgotten, and a restore of an older backup asks for `--merge`.
+
 ## What is left
 
-A group's copies, and those of 5c6418f6, have one unnamed run, so only their positions are compared. If all members are put back from old disks and then pass the backup's index, they overwrite it.
+Copies of 5c6418f6 have one unnamed run, so only their positions are compared. A group remembers the last 128 processes that have led it.

@@ -1,15 +1,11 @@
 # group-that-lost-commits-overwrites-its-backup
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of the fixes for backups
 - **Cases:** `resumed_group_neither_skips_nor_overwrites_its_later_backup`, `group_on_old_disks_neither_skips_nor_overwrites_its_later_backup`
-- **Tests:** none
-
-## Known issue
-
-A group that has gone on from old disks restores nothing from its later backup, and then overwrites it.
+- **Tests:** `a_group_on_old_disks_includes_a_later_copy_only_once_that_is_restored`, `a_copy_stays_included_while_every_member_is_restarted_and_replaced`
 
 ## How it showed
 
@@ -19,8 +15,12 @@ A group that has gone on from old disks restores nothing from its later backup, 
 
 ## Cause
 
-`Origin::of` (`crates/daemon/src/rpc/origin.rs`) names no runs for a group, so `includes` compares only indexes. The group counts the lost ones again under the same id. [The design](../runs-of-a-store.md) admits the first way, but not the second.
+`Origin::of` (`crates/daemon/src/rpc/origin.rs`) names no runs for a group, so `includes` compares only indexes. The group counts the lost ones again under the same id.
 
-## Cure
+## Fix
 
-Let each new leader draw a name in its first entry, and keep the list of runs in the replicated state. A term alone is no such name, since old disks count terms again too. `{restored}` must then be an entry as well.
+Each leader names its run in an entry before it judges, and a group's backups list those runs as a lone node's do. A group on old disks, or one that was resumed without some commits, has not reached the backup's index in the backup's run. So a restore takes everything, and a backup leaves the file. A whole restore is logged too. [The design](../runs-of-a-store.md#groups) has the options.
+
+## Cost
+
+One more entry for each election and each snapshot, which no call waits for. The log's header has a new version, with about 12 bytes for each of the last 128 runs. Headers of 5c6418f6 open, and its members pass over the new entries. Nothing was measured.
