@@ -62,7 +62,8 @@ pub(super) const METHODS: &[Method] = &[
     Method {
         name: "markcomplete",
         about: "Clears the mark `incomplete`, once wallets have submitted again what the node \
-                lost. Error -20 if that cannot be written.",
+                lost. In a resumed group, gives up on what the silent members may have. Error -20 \
+                if that cannot be written.",
         params: &[],
         result: "null.",
         plan: |_| Ok(Plan::task(markcomplete)),
