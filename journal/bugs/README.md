@@ -8,75 +8,75 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-347 of 490 are fixed, and 8 are physical limits.
+427 of 489 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
-| [abandoned-bump-takes-a-live-records-parent](abandoned-bump-takes-a-live-records-parent.md) | 1 | lost data | **open** |
-| [armed-justice-is-dropped-for-an-older-payment](armed-justice-is-dropped-for-an-older-payment.md) | 1 | lost data | **open** |
-| [arming-again-after-firing-is-dropped](arming-again-after-firing-is-dropped.md) | 1 | lost data | **open** |
+| [abandoned-bump-takes-a-live-records-parent](abandoned-bump-takes-a-live-records-parent.md) | 1 | lost data | fixed |
+| [armed-justice-is-dropped-for-an-older-payment](armed-justice-is-dropped-for-an-older-payment.md) | 1 | lost data | fixed |
+| [arming-again-after-firing-is-dropped](arming-again-after-firing-is-dropped.md) | 1 | lost data | fixed |
 | [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | fixed |
 | [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | fixed |
 | [backup-omits-large-records](backup-omits-large-records.md) | 1 | lost data | fixed |
 | [backup-without-an-id-passes-for-the-nodes-own](backup-without-an-id-passes-for-the-nodes-own.md) | 1 | lost data | fixed |
 | [bump-ends-more-than-it-replaces](bump-ends-more-than-it-replaces.md) | 1 | lost data | fixed |
-| [catching-up-leaves-no-remainder](catching-up-leaves-no-remainder.md) | 1 | lost data | **open** |
+| [catching-up-leaves-no-remainder](catching-up-leaves-no-remainder.md) | 1 | lost data | fixed |
 | [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | fixed |
-| [cut-off-builder-outruns-the-others](cut-off-builder-outruns-the-others.md) | 1 | lost data | **open** |
+| [cut-off-builder-outruns-the-others](cut-off-builder-outruns-the-others.md) | 1 | lost data | fixed |
 | [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
-| [electrum-hides-a-waiting-broadcast](electrum-hides-a-waiting-broadcast.md) | 1 | lost data, wrong answer | **open** |
+| [electrum-hides-a-waiting-broadcast](electrum-hides-a-waiting-broadcast.md) | 1 | lost data, wrong answer | fixed |
 | [emptied-saved-goes-on-acknowledging](emptied-saved-goes-on-acknowledging.md) | 1 | lost data | fixed |
-| [failed-read-leaves-a-member-a-second-copy](failed-read-leaves-a-member-a-second-copy.md) | 1 | lost data, wrong answer | **open** |
+| [failed-read-leaves-a-member-a-second-copy](failed-read-leaves-a-member-a-second-copy.md) | 1 | lost data, wrong answer | fixed |
 | [first-restore-shuts-out-the-rest](first-restore-shuts-out-the-rest.md) | 1 | lost data | fixed |
-| [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | **open** |
-| [ladder-armed-for-a-timelock-is-already-late](ladder-armed-for-a-timelock-is-already-late.md) | 1 | lost data | **open** |
-| [ladder-in-doubt-ends-its-acknowledged-bump](ladder-in-doubt-ends-its-acknowledged-bump.md) | 1 | lost data | **open** |
-| [late-call-undoes-a-new-deadline](late-call-undoes-a-new-deadline.md) | 1 | lost data, crash or hang | **open** |
-| [late-removal-undoes-a-later-arming-or-watch](late-removal-undoes-a-later-arming-or-watch.md) | 1 | lost data | **open** |
+| [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | fixed |
+| [ladder-armed-for-a-timelock-is-already-late](ladder-armed-for-a-timelock-is-already-late.md) | 1 | lost data | fixed |
+| [ladder-in-doubt-ends-its-acknowledged-bump](ladder-in-doubt-ends-its-acknowledged-bump.md) | 1 | lost data | fixed |
+| [late-call-undoes-a-new-deadline](late-call-undoes-a-new-deadline.md) | 1 | lost data, crash or hang | fixed |
+| [late-removal-undoes-a-later-arming-or-watch](late-removal-undoes-a-later-arming-or-watch.md) | 1 | lost data | fixed |
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | **open** |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
 | [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
 | [one-disk-counts-as-two](one-disk-counts-as-two.md) | 1 | lost data, wrong answer | fixed |
-| [one-failed-read-stops-a-member-in-silence](one-failed-read-stops-a-member-in-silence.md) | 1 | lost data, wrong answer, crash or hang | **open** |
-| [one-members-disk-revives-a-disarmed-record](one-members-disk-revives-a-disarmed-record.md) | 1 | lost data, crash or hang | **open** |
+| [one-failed-read-stops-a-member-in-silence](one-failed-read-stops-a-member-in-silence.md) | 1 | lost data, wrong answer, crash or hang | fixed |
+| [one-members-disk-revives-a-disarmed-record](one-members-disk-revives-a-disarmed-record.md) | 1 | lost data, crash or hang | fixed |
 | [overlapping-backups-destroy-the-backup](overlapping-backups-destroy-the-backup.md) | 1 | lost data | fixed |
-| [parked-remainder-outlives-its-abandonment](parked-remainder-outlives-its-abandonment.md) | 1 | lost data | **open** |
+| [parked-remainder-outlives-its-abandonment](parked-remainder-outlives-its-abandonment.md) | 1 | lost data | fixed |
 | [payment-to-taproot-is-burnt](payment-to-taproot-is-burnt.md) | 1 | lost data | fixed |
-| [recalled-file-revives-a-disarmed-record](recalled-file-revives-a-disarmed-record.md) | 1 | lost data | **open** |
+| [recalled-file-revives-a-disarmed-record](recalled-file-revives-a-disarmed-record.md) | 1 | lost data | fixed |
 | [records-grow-in-a-reorganization](records-grow-in-a-reorganization.md) | 1 | lost data, crash or hang, security | fixed |
 | [refill-never-finishes](refill-never-finishes.md) | 1 | lost data, broken promise | fixed |
 | [repeat-drops-saved-ancestors](repeat-drops-saved-ancestors.md) | 1 | lost data | fixed |
 | [repeat-keeps-a-forged-rung](repeat-keeps-a-forged-rung.md) | 1 | lost data, wrong answer | fixed |
-| [repeat-overwrites-the-lighter-witness](repeat-overwrites-the-lighter-witness.md) | 1 | lost data | **open** |
-| [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) | 1 | lost data | **open** |
+| [repeat-overwrites-the-lighter-witness](repeat-overwrites-the-lighter-witness.md) | 1 | lost data | fixed |
+| [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) | 1 | lost data | fixed |
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
-| [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | **open** |
+| [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
 | [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | fixed |
-| [runs-vouch-for-an-older-store](runs-vouch-for-an-older-store.md) | 1 | lost data | **open** |
+| [runs-vouch-for-an-older-store](runs-vouch-for-an-older-store.md) | 1 | lost data | fixed |
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
-| [sole-survivor-never-fires-its-last-arming](sole-survivor-never-fires-its-last-arming.md) | 1 | lost data | **open** |
-| [stranger-ends-anothers-claim](stranger-ends-anothers-claim.md) | 1 | lost data, security | **open** |
+| [sole-survivor-never-fires-its-last-arming](sole-survivor-never-fires-its-last-arming.md) | 1 | lost data | fixed |
+| [stranger-ends-anothers-claim](stranger-ends-anothers-claim.md) | 1 | lost data, security | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
-| [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | **open** |
-| [unrelated-damage-revives-a-disarmed-record](unrelated-damage-revives-a-disarmed-record.md) | 1 | lost data | **open** |
+| [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | fixed |
+| [unrelated-damage-revives-a-disarmed-record](unrelated-damage-revives-a-disarmed-record.md) | 1 | lost data | fixed |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
-| [batches-of-help-hold-up-a-rescue](batches-of-help-hold-up-a-rescue.md) | 1 | security, broken promise | **open** |
-| [batches-of-middling-answers-exhaust-memory](batches-of-middling-answers-exhaust-memory.md) | 1 | security, crash or hang | **open** |
+| [batches-of-help-hold-up-a-rescue](batches-of-help-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
+| [batches-of-middling-answers-exhaust-memory](batches-of-middling-answers-exhaust-memory.md) | 1 | security, crash or hang | fixed |
 | [batches-of-reads-hold-up-a-rescue](batches-of-reads-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
 | [builder-names-a-rung](builder-names-a-rung.md) | 1 | security | fixed |
 | [displaced-payment-is-not-offered-again](displaced-payment-is-not-offered-again.md) | 1 | broken promise, security | fixed |
 | [empty-batch-stops-a-builder](empty-batch-stops-a-builder.md) | 1 | crash or hang, security | fixed |
 | [events-take-gigabytes](events-take-gigabytes.md) | 1 | crash or hang, security | fixed |
 | [forged-witness-enters-after-a-drain](forged-witness-enters-after-a-drain.md) | 1 | security, broken promise | fixed |
-| [heavy-twin-replaces-a-remembered-parent](heavy-twin-replaces-a-remembered-parent.md) | 1 | security | **open** |
-| [long-argument-stalls-a-gateway](long-argument-stalls-a-gateway.md) | 1 | security, crash or hang | **open** |
+| [heavy-twin-replaces-a-remembered-parent](heavy-twin-replaces-a-remembered-parent.md) | 1 | security | fixed |
+| [long-argument-stalls-a-gateway](long-argument-stalls-a-gateway.md) | 1 | security, crash or hang | fixed |
 | [many-listings-exhaust-memory](many-listings-exhaust-memory.md) | 1 | security, crash or hang | fixed |
-| [old-transactions-fill-the-strangers-quota](old-transactions-fill-the-strangers-quota.md) | 1 | security | **open** |
-| [one-free-call-reads-every-strangers-record](one-free-call-reads-every-strangers-record.md) | 1 | security, crash or hang | **open** |
+| [old-transactions-fill-the-strangers-quota](old-transactions-fill-the-strangers-quota.md) | 1 | security | fixed |
+| [one-free-call-reads-every-strangers-record](one-free-call-reads-every-strangers-record.md) | 1 | security, crash or hang | fixed |
 | [one-host-takes-every-outbound-slot](one-host-takes-every-outbound-slot.md) | 1 | security | fixed |
 | [one-report-sets-the-price](one-report-sets-the-price.md) | 1 | wrong answer, security | fixed |
 | [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |
@@ -85,11 +85,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [second-rival-is-never-told](second-rival-is-never-told.md) | 1 | security, broken promise | **open** |
 | [short-batches-swell-a-hundredfold](short-batches-swell-a-hundredfold.md) | 1 | security, crash or hang | fixed |
 | [stranger-holds-a-node-back](stranger-holds-a-node-back.md) | 1 | crash or hang, security | fixed |
-| [strangers-shut-out-an-electrum-broadcast](strangers-shut-out-an-electrum-broadcast.md) | 1 | security | **open** |
+| [strangers-shut-out-an-electrum-broadcast](strangers-shut-out-an-electrum-broadcast.md) | 1 | security | fixed |
 | [swapped-witness-gets-honest-nodes-banned](swapped-witness-gets-honest-nodes-banned.md) | 1 | security | fixed |
 | [undone-family-stalls-the-node](undone-family-stalls-the-node.md) | 1 | crash or hang, security | fixed |
 | [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | fixed |
-| [waiting-record-is-replaced-for-nothing](waiting-record-is-replaced-for-nothing.md) | 1 | security, broken promise | **open** |
+| [waiting-record-is-replaced-for-nothing](waiting-record-is-replaced-for-nothing.md) | 1 | security, broken promise | fixed |
 | [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
 | [copies-ended-apart-come-back-together](copies-ended-apart-come-back-together.md) | 1 | wrong answer | fixed |
 | [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
@@ -100,7 +100,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [full-disk-keeps-a-ladder-from-its-deadline](full-disk-keeps-a-ladder-from-its-deadline.md) | 1 | broken promise, wrong answer | fixed |
 | [gateway-goes-by-a-stale-node](gateway-goes-by-a-stale-node.md) | 1 | wrong answer | fixed |
 | [gateway-misses-its-own-writes](gateway-misses-its-own-writes.md) | 1 | wrong answer | fixed |
-| [gateway-refuses-by-a-lower-tip-than-it-shows](gateway-refuses-by-a-lower-tip-than-it-shows.md) | 1 | wrong answer | **open** |
+| [gateway-refuses-by-a-lower-tip-than-it-shows](gateway-refuses-by-a-lower-tip-than-it-shows.md) | 1 | wrong answer | fixed |
 | [holding-is-untrue](holding-is-untrue.md) | 1 | wrong answer | fixed |
 | [import-revives-a-record-that-was-ended-twice](import-revives-a-record-that-was-ended-twice.md) | 1 | wrong answer | fixed |
 | [ladder-counts-old-blocks](ladder-counts-old-blocks.md) | 1 | wrong answer | fixed |
@@ -109,13 +109,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
 | [new-disk-climbs-a-stale-ladder](new-disk-climbs-a-stale-ladder.md) | 1 | wrong answer | fixed |
 | [overtaken-call-gets-a-short-bump-acknowledged](overtaken-call-gets-a-short-bump-acknowledged.md) | 1 | wrong answer | fixed |
-| [paused-leader-denies-an-acknowledged-package](paused-leader-denies-an-acknowledged-package.md) | 1 | wrong answer | **open** |
+| [paused-leader-denies-an-acknowledged-package](paused-leader-denies-an-acknowledged-package.md) | 1 | wrong answer | fixed |
 | [peerless-node-overrules-two-refusals](peerless-node-overrules-two-refusals.md) | 1 | wrong answer | fixed |
 | [ready-without-evidence](ready-without-evidence.md) | 1 | wrong answer | fixed |
 | [receipt-for-a-part-counts-for-the-whole](receipt-for-a-part-counts-for-the-whole.md) | 1 | wrong answer | **open** |
 | [refill-shows-a-replaced-ladder](refill-shows-a-replaced-ladder.md) | 1 | wrong answer | fixed |
 | [refusal-is-believed-for-ever](refusal-is-believed-for-ever.md) | 1 | broken promise, wrong answer | fixed |
-| [refusals-beyond-the-cap-stop-a-ladder](refusals-beyond-the-cap-stop-a-ladder.md) | 1 | wrong answer | **open** |
+| [refusals-beyond-the-cap-stop-a-ladder](refusals-beyond-the-cap-stop-a-ladder.md) | 1 | wrong answer | fixed |
 | [replaced-ladder-outlives-its-bump](replaced-ladder-outlives-its-bump.md) | 1 | wrong answer | fixed |
 | [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
 | [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
@@ -128,21 +128,21 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [woken-node-answers-from-its-old-tip](woken-node-answers-from-its-old-tip.md) | 1 | wrong answer | fixed |
 | [word-of-an-ending-goes-astray](word-of-an-ending-goes-astray.md) | 1 | wrong answer | fixed |
 | [wrong-status-says-it-is-sure](wrong-status-says-it-is-sure.md) | 1 | wrong answer | fixed |
-| [zeroed-salt-empties-every-history](zeroed-salt-empties-every-history.md) | 1 | wrong answer | **open** |
+| [zeroed-salt-empties-every-history](zeroed-salt-empties-every-history.md) | 1 | wrong answer | fixed |
 | [fresh-snapshots-hold-each-other-back](fresh-snapshots-hold-each-other-back.md) | 1 | crash or hang | fixed |
 | [long-polls-stop-rescues](long-polls-stop-rescues.md) | 1 | crash or hang, broken promise | fixed |
-| [many-firings-stop-all-commits](many-firings-stop-all-commits.md) | 1 | crash or hang | **open** |
+| [many-firings-stop-all-commits](many-firings-stop-all-commits.md) | 1 | crash or hang | fixed |
 | [one-call-hangs-the-node](one-call-hangs-the-node.md) | 1 | crash or hang | fixed |
 | [packages-are-taken-for-watches](packages-are-taken-for-watches.md) | 1 | crash or hang | fixed |
 | [reorganization-never-ends](reorganization-never-ends.md) | 1 | crash or hang, broken promise | fixed |
-| [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | **open** |
+| [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | fixed |
 | [armed-ladders-bid-against-each-other](armed-ladders-bid-against-each-other.md) | 1 | broken promise | **open** |
-| [backfilling-node-blinds-a-lightning-node](backfilling-node-blinds-a-lightning-node.md) | 1 | broken promise | **open** |
-| [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | **open** |
+| [backfilling-node-blinds-a-lightning-node](backfilling-node-blinds-a-lightning-node.md) | 1 | broken promise | fixed |
+| [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | fixed |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | **open** |
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | **open** |
 | [electrum-keeps-the-fee-cap](electrum-keeps-the-fee-cap.md) | 1 | broken promise | fixed |
-| [freed-package-waits-behind-refused-ones](freed-package-waits-behind-refused-ones.md) | 1 | broken promise | **open** |
+| [freed-package-waits-behind-refused-ones](freed-package-waits-behind-refused-ones.md) | 1 | broken promise | fixed |
 | [full-disk-keeps-an-armed-ladder-from-firing](full-disk-keeps-an-armed-ladder-from-firing.md) | 1 | broken promise | **open** |
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
 | [justices-bid-against-each-other](justices-bid-against-each-other.md) | 1 | broken promise | **open** |
@@ -150,9 +150,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [late-follower-raises-a-ladder](late-follower-raises-a-ladder.md) | 1 | broken promise | **open** |
 | [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
-| [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | **open** |
+| [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
-| [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | **open** |
+| [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [example-drops-a-refused-close](example-drops-a-refused-close.md) | 2 | lost data | **open** |
 | [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
 | [one-fellow-wipes-the-only-chain](one-fellow-wipes-the-only-chain.md) | 2 | lost data | fixed |
@@ -173,19 +173,19 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [resending-shows-a-payments-source](resending-shows-a-payments-source.md) | 2 | security | **open** |
 | [silent-sockets-freeze-the-tip](silent-sockets-freeze-the-tip.md) | 2 | security, wrong answer | fixed |
 | [stranger-rewrites-a-blocks-signer](stranger-rewrites-a-blocks-signer.md) | 2 | security | fixed |
-| [strangers-fill-a-gateways-lane-for-reads](strangers-fill-a-gateways-lane-for-reads.md) | 2 | security, broken promise | **open** |
+| [strangers-fill-a-gateways-lane-for-reads](strangers-fill-a-gateways-lane-for-reads.md) | 2 | security, broken promise | fixed |
 | [wallet-password-reads-unshown-rungs](wallet-password-reads-unshown-rungs.md) | 2 | security | fixed |
 | [abandonment-at-one-node-is-undone](abandonment-at-one-node-is-undone.md) | 2 | wrong answer, broken promise | fixed |
-| [arming-refuses-what-a-block-would-cure](arming-refuses-what-a-block-would-cure.md) | 2 | wrong answer | **open** |
+| [arming-refuses-what-a-block-would-cure](arming-refuses-what-a-block-would-cure.md) | 2 | wrong answer | fixed |
 | [batch-is-not-in-order](batch-is-not-in-order.md) | 2 | wrong answer | fixed |
 | [bump-in-doubt-takes-half-effect](bump-in-doubt-takes-half-effect.md) | 2 | wrong answer | fixed |
 | [bump-misses-a-package-in-doubt](bump-misses-a-package-in-doubt.md) | 2 | wrong answer | fixed |
 | [bumped-payment-comes-back](bumped-payment-comes-back.md) | 2 | wrong answer | fixed |
-| [buried-record-keeps-a-group-from-forming](buried-record-keeps-a-group-from-forming.md) | 2 | wrong answer, crash or hang | **open** |
+| [buried-record-keeps-a-group-from-forming](buried-record-keeps-a-group-from-forming.md) | 2 | wrong answer, crash or hang | fixed |
 | [cheaper-bump-passes-after-a-start](cheaper-bump-passes-after-a-start.md) | 2 | wrong answer | fixed |
 | [child-is-judged-without-its-uncles](child-is-judged-without-its-uncles.md) | 2 | wrong answer | fixed |
 | [child-of-a-just-evicted-parent-is-refused](child-of-a-just-evicted-parent-is-refused.md) | 2 | wrong answer | fixed |
-| [child-overtakes-its-parent-in-a-batch](child-overtakes-its-parent-in-a-batch.md) | 2 | wrong answer | **open** |
+| [child-overtakes-its-parent-in-a-batch](child-overtakes-its-parent-in-a-batch.md) | 2 | wrong answer | fixed |
 | [child-saved-again-keeps-its-parent-beaten](child-saved-again-keeps-its-parent-beaten.md) | 2 | wrong answer, broken promise | **open** |
 | [confirmed-event-names-the-wrong-rung](confirmed-event-names-the-wrong-rung.md) | 2 | wrong answer | **open** |
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
@@ -193,30 +193,29 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [conflict-in-a-wide-family-goes-unseen](conflict-in-a-wide-family-goes-unseen.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
 | [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | fixed |
-| [delivered-counts-unpublished-builders](delivered-counts-unpublished-builders.md) | 2 | wrong answer | **open** |
+| [delivered-counts-unpublished-builders](delivered-counts-unpublished-builders.md) | 2 | wrong answer | fixed |
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
 | [estimate-paid-by-weight-is-refused](estimate-paid-by-weight-is-refused.md) | 2 | wrong answer | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
-| [forgotten-output-is-shown-without-a-spender](forgotten-output-is-shown-without-a-spender.md) | 2 | wrong answer | **open** |
 | [full-armed-quota-raises-no-alarm](full-armed-quota-raises-no-alarm.md) | 2 | wrong answer | **open** |
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
 | [gateway-batch-runs-out-of-order](gateway-batch-runs-out-of-order.md) | 2 | wrong answer | fixed |
 | [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
 | [gateway-denies-a-block-that-one-node-has](gateway-denies-a-block-that-one-node-has.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
-| [gateway-ends-on-a-late-members-event](gateway-ends-on-a-late-members-event.md) | 2 | wrong answer | **open** |
+| [gateway-ends-on-a-late-members-event](gateway-ends-on-a-late-members-event.md) | 2 | wrong answer | fixed |
 | [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | **open** |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
-| [group-refuses-what-its-test-allows](group-refuses-what-its-test-allows.md) | 2 | wrong answer | **open** |
+| [group-refuses-what-its-test-allows](group-refuses-what-its-test-allows.md) | 2 | wrong answer | fixed |
 | [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | fixed |
 | [health-is-ok-below-every-builder](health-is-ok-below-every-builder.md) | 2 | wrong answer | **open** |
 | [health-is-ok-while-payments-are-refused](health-is-ok-while-payments-are-refused.md) | 2 | wrong answer | **open** |
 | [hearsay-is-forgotten](hearsay-is-forgotten.md) | 2 | wrong answer | fixed |
 | [hung-disk-is-healthy](hung-disk-is-healthy.md) | 2 | wrong answer | fixed |
 | [island-makes-a-status-sure](island-makes-a-status-sure.md) | 2 | wrong answer | fixed |
-| [lack-of-descriptors-passes-for-damage](lack-of-descriptors-passes-for-damage.md) | 2 | wrong answer | **open** |
+| [lack-of-descriptors-passes-for-damage](lack-of-descriptors-passes-for-damage.md) | 2 | wrong answer | fixed |
 | [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
 | [ldk-example-skips-blocks](ldk-example-skips-blocks.md) | 2 | wrong answer | fixed |
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
@@ -232,21 +231,21 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [peerless-node-wins-a-read-by-finding](peerless-node-wins-a-read-by-finding.md) | 2 | wrong answer | fixed |
 | [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md) | 2 | wrong answer | fixed |
 | [pool-that-refused-a-payment-is-read](pool-that-refused-a-payment-is-read.md) | 2 | wrong answer | fixed |
-| [quote-counts-a-sibling-that-the-bump-loses](quote-counts-a-sibling-that-the-bump-loses.md) | 2 | wrong answer | **open** |
-| [record-that-a-follower-fired-stays-armed](record-that-a-follower-fired-stays-armed.md) | 2 | wrong answer | **open** |
+| [quote-counts-a-sibling-that-the-bump-loses](quote-counts-a-sibling-that-the-bump-loses.md) | 2 | wrong answer | fixed |
+| [record-that-a-follower-fired-stays-armed](record-that-a-follower-fired-stays-armed.md) | 2 | wrong answer | fixed |
 | [refused-payment-is-denied](refused-payment-is-denied.md) | 2 | wrong answer | fixed |
 | [relay-ignores-how-far-ahead-the-builders-are](relay-ignores-how-far-ahead-the-builders-are.md) | 2 | wrong answer | **open** |
 | [remainder-takes-its-ancestor-s-receipt](remainder-takes-its-ancestor-s-receipt.md) | 2 | wrong answer | fixed |
-| [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | **open** |
+| [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | fixed |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
-| [resumegroup-denies-commits](resumegroup-denies-commits.md) | 2 | wrong answer | **open** |
+| [resumegroup-denies-commits](resumegroup-denies-commits.md) | 2 | wrong answer | fixed |
 | [salvage-revives-a-refused-payment](salvage-revives-a-refused-payment.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
 | [snapshot-forgets-what-blocks-cost](snapshot-forgets-what-blocks-cost.md) | 2 | wrong answer | **open** |
-| [snapshot-hides-an-outputs-spender](snapshot-hides-an-outputs-spender.md) | 2 | wrong answer | **open** |
+| [snapshot-hides-an-outputs-spender](snapshot-hides-an-outputs-spender.md) | 2 | wrong answer | fixed |
 | [spend-confirms-between-two-pages](spend-confirms-between-two-pages.md) | 2 | wrong answer | fixed |
-| [stale-relay-refuses-for-confirmed-dust](stale-relay-refuses-for-confirmed-dust.md) | 2 | wrong answer | **open** |
+| [stale-relay-refuses-for-confirmed-dust](stale-relay-refuses-for-confirmed-dust.md) | 2 | wrong answer | fixed |
 | [status-is-ok-with-an-expired-certificate](status-is-ok-with-an-expired-certificate.md) | 2 | wrong answer | **open** |
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | **open** |
 | [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | **open** |
@@ -257,13 +256,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
 | [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | fixed |
-| [damaged-pieces-are-found-one-at-a-time](damaged-pieces-are-found-one-at-a-time.md) | 2 | crash or hang | **open** |
-| [deleted-ledger-needs-a-restart](deleted-ledger-needs-a-restart.md) | 2 | crash or hang | **open** |
-| [emptied-index-file-stops-the-server](emptied-index-file-stops-the-server.md) | 2 | crash or hang | **open** |
+| [damaged-pieces-are-found-one-at-a-time](damaged-pieces-are-found-one-at-a-time.md) | 2 | crash or hang | fixed |
+| [deleted-ledger-needs-a-restart](deleted-ledger-needs-a-restart.md) | 2 | crash or hang | fixed |
+| [emptied-index-file-stops-the-server](emptied-index-file-stops-the-server.md) | 2 | crash or hang | fixed |
 | [first-dials-jam-a-builder](first-dials-jam-a-builder.md) | 2 | crash or hang, broken promise | fixed |
-| [gateway-that-loses-only-the-leader-stops](gateway-that-loses-only-the-leader-stops.md) | 2 | crash or hang | **open** |
+| [gateway-that-loses-only-the-leader-stops](gateway-that-loses-only-the-leader-stops.md) | 2 | crash or hang | fixed |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
-| [longest-log-on-a-full-disk-stops-the-group](longest-log-on-a-full-disk-stops-the-group.md) | 2 | crash or hang | **open** |
+| [longest-log-on-a-full-disk-stops-the-group](longest-log-on-a-full-disk-stops-the-group.md) | 2 | crash or hang | fixed |
 | [lost-blocks-stop-the-builders](lost-blocks-stop-the-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [never-turns-to-a-good-source](never-turns-to-a-good-source.md) | 2 | crash or hang | fixed |
 | [no-start-without-writing](no-start-without-writing.md) | 2 | crash or hang, broken promise | fixed |
@@ -276,24 +275,24 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
 | [unread-templates-are-not-counted](unread-templates-are-not-counted.md) | 2 | crash or hang | fixed |
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
-| [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | **open** |
+| [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | fixed |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
 | [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | **open** |
 | [builder-refuses-itself](builder-refuses-itself.md) | 2 | broken promise | **open** |
-| [builder-that-was-away-gives-no-quote](builder-that-was-away-gives-no-quote.md) | 2 | broken promise | **open** |
-| [childs-record-offers-a-beaten-payment](childs-record-offers-a-beaten-payment.md) | 2 | broken promise | **open** |
+| [builder-that-was-away-gives-no-quote](builder-that-was-away-gives-no-quote.md) | 2 | broken promise | fixed |
+| [childs-record-offers-a-beaten-payment](childs-record-offers-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | fixed |
 | [distant-members-split-the-vote](distant-members-split-the-vote.md) | 2 | broken promise | fixed |
 | [documents-say-what-is-untrue](documents-say-what-is-untrue.md) | 2 | broken promise | fixed |
-| [electrum-broadcasts-one-at-a-time](electrum-broadcasts-one-at-a-time.md) | 2 | broken promise | **open** |
-| [electrum-retries-a-parent-for-four-seconds](electrum-retries-a-parent-for-four-seconds.md) | 2 | broken promise | **open** |
+| [electrum-broadcasts-one-at-a-time](electrum-broadcasts-one-at-a-time.md) | 2 | broken promise | fixed |
+| [electrum-retries-a-parent-for-four-seconds](electrum-retries-a-parent-for-four-seconds.md) | 2 | broken promise | fixed |
 | [evicted-courier-stays-away](evicted-courier-stays-away.md) | 2 | broken promise | fixed |
 | [fallen-floor-is-not-refilled](fallen-floor-is-not-refilled.md) | 2 | broken promise | fixed |
 | [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
 | [full-disk-of-the-first-judge-stops-acknowledgements](full-disk-of-the-first-judge-stops-acknowledgements.md) | 2 | broken promise | fixed |
-| [gateway-drops-the-events-of-an-election](gateway-drops-the-events-of-an-election.md) | 2 | broken promise | **open** |
-| [gateway-without-a-stream-is-silent](gateway-without-a-stream-is-silent.md) | 2 | broken promise | **open** |
+| [gateway-drops-the-events-of-an-election](gateway-drops-the-events-of-an-election.md) | 2 | broken promise | fixed |
+| [gateway-without-a-stream-is-silent](gateway-without-a-stream-is-silent.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
 | [idle-connections-keep-a-rescue-out](idle-connections-keep-a-rescue-out.md) | 2 | broken promise | fixed |
 | [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
@@ -305,20 +304,20 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ldk-example-drops-a-refused-sweep](ldk-example-drops-a-refused-sweep.md) | 2 | broken promise | fixed |
 | [ldk-example-sticks-on-an-orphaned-start](ldk-example-sticks-on-an-orphaned-start.md) | 2 | broken promise | fixed |
 | [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | fixed |
-| [locked-package-misses-a-ruled-out-branch](locked-package-misses-a-ruled-out-branch.md) | 2 | broken promise | **open** |
+| [locked-package-misses-a-ruled-out-branch](locked-package-misses-a-ruled-out-branch.md) | 2 | broken promise | fixed |
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
-| [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | **open** |
-| [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | **open** |
+| [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
+| [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | fixed |
 | [payment-misses-an-unheard-builder](payment-misses-an-unheard-builder.md) | 2 | broken promise | fixed |
 | [payments-have-no-receipt-events](payments-have-no-receipt-events.md) | 2 | broken promise | **open** |
 | [payments-trickle-back-through-carriers](payments-trickle-back-through-carriers.md) | 2 | broken promise | fixed |
 | [receipts-lag-through-carriers](receipts-lag-through-carriers.md) | 2 | broken promise | fixed |
-| [repeat-hides-a-remainder-from-its-abandonment](repeat-hides-a-remainder-from-its-abandonment.md) | 2 | broken promise | **open** |
+| [repeat-hides-a-remainder-from-its-abandonment](repeat-hides-a-remainder-from-its-abandonment.md) | 2 | broken promise | fixed |
 | [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
-| [reserve-saves-no-fee-bump](reserve-saves-no-fee-bump.md) | 2 | broken promise | **open** |
+| [reserve-saves-no-fee-bump](reserve-saves-no-fee-bump.md) | 2 | broken promise | fixed |
 | [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
 | [rush-under-attack-makes-payments-late](rush-under-attack-makes-payments-late.md) | 2 | broken promise | **open** |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
@@ -327,7 +326,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
 | [undone-conflict-leaves-a-beaten-remainder](undone-conflict-leaves-a-beaten-remainder.md) | 2 | broken promise | **open** |
-| [unread-runs-make-a-restore-revive](unread-runs-make-a-restore-revive.md) | 2 | broken promise | **open** |
+| [unread-runs-make-a-restore-revive](unread-runs-make-a-restore-revive.md) | 2 | broken promise | fixed |
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
 | [wide-pin-takes-a-ladder-to-the-top](wide-pin-takes-a-ladder-to-the-top.md) | 2 | broken promise | **open** |
 | [young-undone-chain-waits](young-undone-chain-waits.md) | 2 | broken promise | fixed |
@@ -361,7 +360,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | fixed |
 | [emptied-source-counts-as-a-refill](emptied-source-counts-as-a-refill.md) | 3 | wrong answer | fixed |
 | [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | limit |
-| [gateway-denies-its-builder-while-that-is-down](gateway-denies-its-builder-while-that-is-down.md) | 3 | wrong answer | **open** |
+| [gateway-denies-its-builder-while-that-is-down](gateway-denies-its-builder-while-that-is-down.md) | 3 | wrong answer | fixed |
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
 | [health-is-ok-on-a-read-only-disk](health-is-ok-on-a-read-only-disk.md) | 3 | wrong answer | **open** |
@@ -370,7 +369,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [joint-package-is-called-refused](joint-package-is-called-refused.md) | 3 | wrong answer | fixed |
 | [kill-after-a-block-hides-a-conflict](kill-after-a-block-hides-a-conflict.md) | 3 | wrong answer | fixed |
 | [long-poll-goes-back-a-block](long-poll-goes-back-a-block.md) | 3 | wrong answer | fixed |
-| [long-poll-goes-back-to-a-paused-leaders-tip](long-poll-goes-back-to-a-paused-leaders-tip.md) | 3 | wrong answer | **open** |
+| [long-poll-goes-back-to-a-paused-leaders-tip](long-poll-goes-back-to-a-paused-leaders-tip.md) | 3 | wrong answer | fixed |
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | fixed |
 | [member-on-an-old-tip-tells-events](member-on-an-old-tip-tells-events.md) | 3 | wrong answer | fixed |
 | [members-status-is-ok-while-another-is-down](members-status-is-ok-while-another-is-down.md) | 3 | wrong answer | **open** |
@@ -388,7 +387,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | fixed |
 | [start-pages-for-a-confirmed-ladder](start-pages-for-a-confirmed-ladder.md) | 3 | wrong answer | fixed |
 | [status-tells-of-an-unwritten-rung](status-tells-of-an-unwritten-rung.md) | 3 | wrong answer | fixed |
-| [subscriber-hears-the-old-tip-last](subscriber-hears-the-old-tip-last.md) | 3 | wrong answer | **open** |
+| [subscriber-hears-the-old-tip-last](subscriber-hears-the-old-tip-last.md) | 3 | wrong answer | fixed |
 | [tall-ladder-misses-a-distant-conflict](tall-ladder-misses-a-distant-conflict.md) | 3 | wrong answer | fixed |
 | [unpaired-child-outlives-its-abandoned-parent](unpaired-child-outlives-its-abandoned-parent.md) | 3 | wrong answer | fixed |
 | [unsynced-spends-are-never-synced](unsynced-spends-are-never-synced.md) | 3 | wrong answer | fixed |
@@ -401,7 +400,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-members-elect-for-ever](slow-members-elect-for-ever.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
-| [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | **open** |
+| [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | fixed |
 | [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
@@ -444,7 +443,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | limit |
 | [leaderless-blocks-count-as-one](leaderless-blocks-count-as-one.md) | 3 | broken promise | **open** |
-| [leaderless-firing-shows-a-refused-rung](leaderless-firing-shows-a-refused-rung.md) | 3 | broken promise | **open** |
+| [leaderless-firing-shows-a-refused-rung](leaderless-firing-shows-a-refused-rung.md) | 3 | broken promise | fixed |
 | [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
 | [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-It never starts.
+A member with a bad sector in its group's log never starts, although the others could send that log again.
 
 ## How it showed
 

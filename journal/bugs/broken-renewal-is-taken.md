@@ -9,7 +9,7 @@
 
 ## Known issue
 
-Every new connection then fails.
+A node takes a renewed certificate that no client can verify, and every new connection then fails.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-That builder is in neither list.
+A builder that evicts a payment is listed neither as holding it nor as refusing it.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-The LDK example never sends it again.
+The LDK example never sends a cooperative close again once it has been refused for its fee.
 
 ## How it showed
 

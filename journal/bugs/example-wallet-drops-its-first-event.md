@@ -9,7 +9,7 @@
 
 ## Known issue
 
-It reconnects with no `Last-Event-ID`.
+The example wallets can miss their first event, since they reconnect with no `Last-Event-ID` until they have had one.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-Nothing can be armed, and no alert fires.
+When the quota for armed records is full, nothing can be armed, and neither `/health` nor an alert says so.
 
 ## How it showed
 

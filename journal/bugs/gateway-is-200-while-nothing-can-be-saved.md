@@ -9,7 +9,7 @@
 
 ## Known issue
 
-Every package gets `storage-failed`.
+A gateway's `/health` can be 200 while every package gets `storage-failed`.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-A payment of 600 sat stops a wallet for good.
+A payment from a genesis coin stops an ldk-node wallet from syncing through `ferro electrum`, for good.
 
 ## How it showed
 

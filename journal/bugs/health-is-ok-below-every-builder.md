@@ -9,4 +9,4 @@
 
 ## Known issue
 
-After `invalidateblock` at that node alone.
+After `invalidateblock` at one node alone, its `/health` stays `ok` although it is behind every builder.

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-Until the next write.
+`/health` is `ok` on a read-only disk until the next write fails.
 
 ## How it showed
 

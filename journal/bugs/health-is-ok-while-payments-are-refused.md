@@ -9,4 +9,4 @@
 
 ## Known issue
 
-Their share of the quota is full.
+`/health` is `ok` while payments are refused because their share of the quota is full.

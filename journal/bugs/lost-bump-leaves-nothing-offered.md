@@ -9,4 +9,4 @@
 
 ## Known issue
 
-A bump is damaged, and its predecessor stays ended. The second decision may settle it.
+If the record of a fee bump is damaged, the package that it replaced stays ended, so neither is offered.

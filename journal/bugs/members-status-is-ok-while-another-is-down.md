@@ -9,7 +9,7 @@
 
 ## Known issue
 
-A rolling restart that trusts it stops the group.
+`ferro status` at a member says `ok` while another member is down, so a rolling restart that trusts it stops the group.
 
 ## How it showed
 

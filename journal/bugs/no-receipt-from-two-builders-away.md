@@ -9,7 +9,7 @@
 
 ## Known issue
 
-`holding` is too low.
+Without a courier, `holding` leaves out a builder that is two builders away.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-A removed watch comes back.
+In a group that was once resumed, a member that loses its log can bring back a watch that was removed.
 
 ## How it showed
 

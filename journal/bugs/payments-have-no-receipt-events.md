@@ -9,7 +9,7 @@
 
 ## Known issue
 
-No `builder-refused`.
+A payment by `sendrawtransaction` gets no `builder-refused` event when a builder refuses it.
 
 ## How it showed
 

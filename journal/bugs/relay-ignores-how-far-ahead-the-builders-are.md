@@ -9,7 +9,7 @@
 
 ## Known issue
 
-The same, by heartbeats.
+A relay that gets no blocks answers from its old tip for a minute, although heartbeats tell it that it is far behind.
 
 ## How it showed
 

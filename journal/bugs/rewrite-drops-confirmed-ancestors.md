@@ -9,4 +9,4 @@
 
 ## Known issue
 
-A record that is mended from memory loses them.
+A damaged record that a running node writes again from memory loses its confirmed ancestors, which a reorganization would need.

@@ -9,4 +9,4 @@
 
 ## Known issue
 
-A kill between a climb and its write loses the climb.
+A node that is killed between a ladder's climb and its write comes back on the lower rung.

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-An invalid spend is accepted.
+`OP_1` to `OP_16` count as an empty push, so they spend P2SH of the empty script.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-The estimate is 1 sat/vB where blocks cost 50.
+A node that has just started from a snapshot can estimate 1 sat/vB where blocks cost 50.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-After `[group]` is removed and put back.
+If you remove `[group]` from a member and later put it back, what it abandoned meanwhile is offered again.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-No wallet can connect.
+`ferro status` says `ok` although the certificate has expired and no wallet can connect.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-For a minute, 20 blocks behind.
+A pruning relay that must undo a pruned block, and finds no snapshot, answers from the undone branch for a minute.
 
 ## How it showed
 

@@ -9,4 +9,4 @@
 
 ## Known issue
 
-At height 1 of 31.
+A builder that is many blocks behind the others reports that it is healthy.

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-They all do.
+The status of a remainder that waits for its parent says that no builder holds it, although they all do.
 
 ## How it showed
 
