@@ -6,10 +6,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ferro_chain::Tx;
 use ferro_chain::table::ShardedMap;
+use ferro_chain::{Tx, Txid};
 use ferro_delivery::Contents;
-use ferro_relay::connected_parts;
+use ferro_relay::{childless, connected_parts};
 use ferro_wire::Moment;
 use ferro_wire::courier::{ParcelId, Priority};
 
@@ -92,7 +92,7 @@ pub(super) struct Shown {
     pub(super) txs: Arc<[Tx]>,
     /// See [`Contents::joints`].
     pub(super) joints: Box<[Tx]>,
-    /// Whether a member is left out, since it waits for a beaten ancestor.
+    /// Whether a member is left out, since it is not sendable or waits for a beaten ancestor.
     pub(super) is_partial: bool,
 }
 
@@ -110,12 +110,14 @@ impl Shown {
             joints =
                 cx.pool.sendable(&Vec::from_iter(confirmed.filter_map(proven)), true, cx.chain);
         }
-        let txs = cx.pool.sendable(txs, record.is_verified, cx.chain);
+        let sent = cx.pool.sendable(txs, record.is_verified, cx.chain);
+        let is_left_out = |txid: &Txid| sent.iter().all(|tx| tx.txid() != *txid);
+        let is_partial = sent.len() < txs.len() && childless(txs).iter().any(is_left_out);
         // With them the builders would refuse it as one package, although they take each part.
-        if txs.len() + joints.len() > cx.pool.limits().package_txs {
+        if sent.len() + joints.len() > cx.pool.limits().package_txs {
             joints.clear();
         }
-        Self { record, rung, txs: txs.into(), joints: joints.into(), is_partial: false }
+        Self { record, rung, txs: sent.into(), joints: joints.into(), is_partial }
     }
 
     fn contents(&self) -> Contents {

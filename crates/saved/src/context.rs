@@ -130,9 +130,10 @@ impl Context<'_> {
         self.chain.tip().height
     }
 
-    /// The height that deadlines go by. They do not wait for our disk.
+    /// The height that deadlines go by. They wait for neither our disk nor the blocks that we lack.
     pub(super) fn reached_height(&self) -> u32 {
-        self.held_back_from.unwrap_or_else(|| self.tip_height())
+        let ahead = self.held_back_from.max(self.heights.reached_by_most());
+        ahead.unwrap_or(0).max(self.tip_height())
     }
 
     /// The least at which a relay shows a rung that its own floor refuses. A price that is not proved must

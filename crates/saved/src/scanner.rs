@@ -5,7 +5,7 @@
 //! Either is done in slices, and nothing waits for it: a reconciliation asks the chain, so it is right at any time.
 
 use std::cell::OnceCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::{
@@ -13,7 +13,7 @@ use ferro_chain::{
 };
 use ferro_pool::blockers::Subject;
 
-use super::catalog::{Catalog, Entry, RecordSlot, SavedStats};
+use super::catalog::{Catalog, Entry, RecordSlot, SavedStats, State};
 use super::records::Records;
 
 /// About a millisecond. In tests, so few that everything happens between two slices.
@@ -57,6 +57,8 @@ pub(super) struct BlockScanner {
     /// The last height below all the blocks that it reads from the disk.
     fork_height: Option<u32>,
     recalled: Vec<Recalled>,
+    /// The conflicts in these blocks that each record's clients have been told of.
+    pub(super) told: BTreeSet<(RecordSlot, Txid)>,
 }
 
 /// A block that an earlier run undid. It is read only if a record lacks a parent, which is rare.
@@ -154,9 +156,7 @@ impl BlockScanner {
                     find(&txs, false, catalog, &mut wake);
                 }
                 Unread::ByRecords(block) => {
-                    let open = catalog
-                        .range(slice)
-                        .filter(|found| found.1.state.settled_height().is_none());
+                    let open = catalog.range(slice).filter(|found| may_lose_coins(found.1));
                     open.for_each(|(slot, _)| find_record(&**block, slot, records, &mut wake));
                 }
             }
@@ -225,12 +225,25 @@ impl BlockScanner {
     }
 }
 
+/// Going through the catalog reads each conflicted record from the disk.
+const MAX_CONFLICTED_READS: u64 = 64;
+
+/// A conflicted record's other coins can still be spent, by a rival whose witness its wallet needs.
+fn may_lose_coins(entry: &Entry) -> bool {
+    match entry.state {
+        State::Conflicted { .. } => entry.is_wanted(),
+        state => state.settled_height().is_none(),
+    }
+}
+
 /// Whether going through the catalog is less work than through `block`. Waiting records must all be in
 /// memory: needless reconciliations would offer them out of order, and the worst could take the pool's room.
 fn has_few_open(records: &Records, block: &dyn BlockContents) -> bool {
-    let SavedStats { unjudged, pooled, waiting, abandoned, .. } = records.catalog.stats();
-    let work = (unjudged + pooled + waiting + abandoned) * TXS_PER_RECORD;
+    let SavedStats { unjudged, pooled, waiting, abandoned, conflicted, .. } =
+        records.catalog.stats();
+    let work = (unjudged + pooled + waiting + abandoned + conflicted) * TXS_PER_RECORD;
     work + records.catalog.slot_count() as u64 / SLOTS_PER_TX < block.txs().len() as u64
+        && conflicted <= MAX_CONFLICTED_READS
         && waiting <= records.cache.waiting_count() as u64
 }
 
@@ -242,7 +255,7 @@ fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(Re
         tx.outpoints().chain((0..outputs).map(|vout| OutPoint::new(tx.txid(), vout)))
     });
     let mut wake_if_open = |slot, entry: &Entry, confirms| {
-        if is_undone || entry.state.settled_height().is_none() {
+        if is_undone || may_lose_coins(entry) {
             wake(slot, confirms);
         }
     };

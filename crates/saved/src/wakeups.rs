@@ -1,5 +1,6 @@
 //! What makes a record due to be reconciled: changes in the pool, blocks, and the builders' answers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{OutPoint, Tx, UndoneTxs};
@@ -11,10 +12,11 @@ use smallvec::SmallVec;
 
 use super::ancestors::parents;
 use super::cache::{Effect, Shown};
-use super::catalog::{RecordSlot, State};
+use super::catalog::{RecordSlot, SavedStats, State};
 use super::context::Context;
 use super::event::EventKind;
 use super::reconciler::Reconciler;
+use super::record::Submitter;
 use super::scanner::Joined;
 use super::work_queue::Urgency;
 
@@ -27,6 +29,10 @@ const REOFFERS_PER_BLOCK: usize = 64;
 /// This many climbing ladders are reconciled first after a block. A watchtower's million must not.
 const FIRST_LADDERS: usize = if cfg!(test) { 2 } else { 256 };
 
+/// A rival is told to this many of the records that wait for one of its coins. A loop of bumps with fresh coins
+/// leaves thousands, and each may take a read of the disk.
+const TOLD_PER_COIN: usize = 64;
+
 type Slots = SmallVec<[RecordSlot; 4]>;
 
 pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &Pool, now: Moment) {
@@ -36,13 +42,17 @@ pub(super) fn pool_changed(reconciler: &mut Reconciler, change: &Change, pool: &
         Change::Added { tx, .. } => {
             // What waits for its own txids and coins is in the catalog already, and is not filed twice.
             let catalog = &reconciler.records.catalog;
-            if catalog.stats().waiting > 0 || reconciler.ladders.nearest_deadline().is_some() {
+            let SavedStats { waiting, unjudged, .. } = catalog.stats();
+            if waiting + unjudged > 0 || reconciler.ladders.nearest_deadline().is_some() {
                 let mut found = Slots::new();
                 pool.subjects_of(change, |subject| {
                     found.extend(catalog.find(subject).map(|found| found.0))
                 });
                 found.dedup();
                 found.iter().for_each(|slot| note_rival(reconciler, *slot, tx));
+                if !found.is_empty() {
+                    tx.outpoints().for_each(|coin| tell_absent_spenders(reconciler, coin, tx));
+                }
                 woken.extend(found);
             }
         }
@@ -154,6 +164,24 @@ fn wake(reconciler: &mut Reconciler, slot: RecordSlot, now: Moment) {
         reconciler.make_due(slot);
     } else {
         reconciler.defer(slot, now);
+    }
+}
+
+/// `tx` has entered the pool. It is a rival of the latest records that spend this coin too, and are out already.
+fn tell_absent_spenders(reconciler: &mut Reconciler, coin: OutPoint, tx: &Tx) {
+    let spenders = reconciler.records.catalog.find(Subject::Coin(coin));
+    let absent = spenders.filter(|(_, entry)| {
+        entry.is_open() && entry.state != State::Pooled && entry.submitter == Submitter::Wallet
+    });
+    let absent = BTreeSet::from_iter(absent.map(|(slot, entry)| (entry.timestamp, slot)));
+    for (_, slot) in absent.into_iter().rev().take(TOLD_PER_COIN) {
+        let Ok(record) = reconciler.records.get(slot) else { continue };
+        let mut shown = record.package(reconciler.ladders.shown(slot)).chain(&record.ancestors);
+        if record.find(&tx.txid()).is_none()
+            && let Some(own) = shown.find(|own| own.outpoints().any(|spent| spent == coin))
+        {
+            reconciler.tell_of_rival(slot, &record, own.txid(), tx);
+        }
     }
 }
 

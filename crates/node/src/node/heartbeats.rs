@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ferro_relay::heartbeats::{Context, ReceivedBeat, bit_of};
 use ferro_relay::{Direction, Peer};
+use ferro_saved::Saved;
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::Readiness;
 use ferro_wire::courier::BuildersTip;
@@ -104,6 +105,7 @@ impl Node {
         }
         if before.is_none_or(|old| (old.tip, old.is_ready) != (status.tip, status.is_ready)) {
             self.agreed_height = agreed_height(&self.situation());
+            self.drive_saved(Saved::handle_held_back);
         } else if self.is_ready() {
             return;
         }

@@ -18,6 +18,11 @@ pub trait Heights {
 
     /// Those of `among` that have had no block above `height` at some time since that question was asked.
     fn at_most(&self, height: u32, since: Round, among: BuilderSet) -> BuilderSet;
+
+    /// The greatest height that more than half of them have said they have reached, if they have been heard.
+    fn reached_by_most(&self) -> Option<u32> {
+        None
+    }
 }
 
 /// The heights that a node has heard, and its own if it is a builder.
@@ -45,6 +50,13 @@ impl Heights for HeardHeights<'_> {
             _ => history.last_at_most(height).is_some_and(|(round, _)| round >= since),
         });
         low.map(|(_, builder)| bit_of(builder)).sum()
+    }
+
+    fn reached_by_most(&self) -> Option<u32> {
+        let beats = self.listener.histories().filter_map(|history| history.last_ready());
+        let mut heights = Vec::from_iter(beats.map(|beat| beat.status.tip.height));
+        heights.sort_unstable();
+        heights.into_iter().nth_back(self.all().count_ones() as usize / 2)
     }
 }
 

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use ferro_chain::Txid;
-use ferro_pool::Refusal;
+use ferro_chain::{Tx, Txid};
+use ferro_pool::{Pool, Refusal};
 
-use super::Reconciler;
+use super::{Judged, Reconciler};
 use crate::catalog::{Entry, RecordSlot, State, Told};
 use crate::chain_status::ChainStatus;
 use crate::context::Context;
@@ -27,6 +27,61 @@ impl Reconciler {
             });
             self.records.cache.note_departure(slot);
             self.emit(slot, &record, EventKind::Displaced { txid, by: Vec::new() });
+        }
+    }
+
+    /// Tells clients of a pooled rival of `txid`, although the record was out of the pool before that came.
+    pub(crate) fn tell_of_rival(
+        &mut self,
+        slot: RecordSlot,
+        record: &Record,
+        txid: Txid,
+        rival: &Tx,
+    ) {
+        if let Some(rivals) = self.events.rivals_mut(slot) {
+            rivals.extend((!rivals.contains(rival)).then(|| rival.clone()));
+        } else if !self.is_changing(slot) {
+            if self.records.catalog[slot].told != Told::Waiting {
+                self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
+            }
+            self.emit(slot, record, EventKind::Displaced { txid, by: vec![rival.clone()] });
+        }
+    }
+
+    /// The same for those that a record finds in the pool when it comes. It may be about to outbid them.
+    pub(super) fn tell_of_pooled_rivals(
+        &mut self,
+        slot: RecordSlot,
+        record: &Record,
+        txs: &[Tx],
+        pool: &Pool,
+    ) {
+        for tx in txs.iter().filter(|tx| !pool.contains(&tx.txid())) {
+            let spenders = tx.outpoints().filter_map(|coin| pool.tx(pool.spender(&coin)?));
+            for rival in spenders.filter(|spender| record.find(&spender.txid()).is_none()) {
+                // One that a reorganization has returned was told as a conflict.
+                if self.scanner.undone_tx(&rival.txid()).is_none() {
+                    self.tell_of_rival(slot, record, tx.txid(), rival);
+                }
+            }
+        }
+    }
+
+    /// Tells clients of those of `conflicts` that are news, if the record is in this state already.
+    pub(super) fn tell_of_further_conflicts(
+        &mut self,
+        judged: &Judged,
+        state: State,
+        conflicts: &[Tx],
+    ) {
+        let slot = judged.slot;
+        let news = conflicts.iter().filter(|tx| self.scanner.told.insert((slot, tx.txid())));
+        let by = Vec::from_iter(news.cloned());
+        if let State::Conflicted { height } = state
+            && self.records.catalog[slot].state == state
+            && !by.is_empty()
+        {
+            self.emit(slot, &judged.record, EventKind::Conflicted { height, by });
         }
     }
 

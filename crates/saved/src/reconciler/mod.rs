@@ -182,6 +182,7 @@ impl Reconciler {
             ChainStatus::Conflicted => {
                 let (height, by) = self.conflict(&judged, cx.chain);
                 let state = State::Conflicted { height: at_least_made(height, &judged.record) };
+                self.tell_of_further_conflicts(&judged, state, &by);
                 self.settle(&judged, state, None, EventKind::Conflicted { height, by }, cx.chain);
                 self.save_survivors(&judged, cx)?;
             }
@@ -213,6 +214,9 @@ impl Reconciler {
         let is_gone = |tx: &&Tx| !cx.pool.contains(&tx.txid()) && unconfirmed.contains(tx);
         if let Some(txid) = shown.iter().find(is_gone).map(Tx::txid) {
             self.note_departure(slot, txid);
+        }
+        if self.records.catalog[slot].state == State::Unjudged {
+            self.tell_of_pooled_rivals(slot, &record, unconfirmed, cx.pool);
         }
         let old_rung = self.ladders.shown(slot);
         let dormancy = outlook.rungs.iter().find_map(RungOutlook::dormancy);
@@ -256,10 +260,11 @@ impl Reconciler {
         // It can be out with no refusal, if its admission evicted an older member. The pool's log
         // then wakes it again.
         let (is_pooled, is_news) = (was_pooled || cx.is_pooled(&txs), is_new || has_climbed);
-        let is_partial = dormancy.is_some();
-        let (is_pooled, refusal) = (is_pooled && !is_partial, dormancy.or(refusal));
+        let is_dormant = dormancy.is_some();
+        let (is_pooled, refusal) = (is_pooled && !is_dormant, dormancy.or(refusal));
         let was_readmitted = is_pooled && !was_pooled && !is_news;
-        let shown = Shown { is_partial, ..Shown::new(record, rung, &txs, cx) };
+        let mut shown = Shown::new(record, rung, &txs, cx);
+        shown.is_partial |= is_dormant;
         self.publish(
             slot,
             Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted },

@@ -1,6 +1,7 @@
 //! When a ladder climbs, and when it must not.
 
 mod hindrances;
+mod telling;
 
 use std::time::Duration;
 
