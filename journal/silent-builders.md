@@ -32,6 +32,8 @@ The second row was luck: the limit is set from five calm seconds, and varies by 
 Counting the builder's messages by kind showed the rest. Nodes had taken slow builders for a split, and sent each payment to all of them. That undid the batches in which builders pass payments on.
 The changes were not measured one by one.
 
+In a second run with all of them, nothing was late and the queue was empty after 25 s. A builder with twice its need that was killed for 3 s had all its links within 6 s.
+
 ## Costs
 
 These are by reasoning.
