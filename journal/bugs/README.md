@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-427 of 489 are fixed, and 8 are physical limits.
+427 of 495 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -51,6 +51,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeat-drops-saved-ancestors](repeat-drops-saved-ancestors.md) | 1 | lost data | fixed |
 | [repeat-keeps-a-forged-rung](repeat-keeps-a-forged-rung.md) | 1 | lost data, wrong answer | fixed |
 | [repeat-overwrites-the-lighter-witness](repeat-overwrites-the-lighter-witness.md) | 1 | lost data | fixed |
+| [repeated-payment-ends-an-armed-sweep](repeated-payment-ends-an-armed-sweep.md) | 1 | lost data | **open** |
 | [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) | 1 | lost data | fixed |
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
@@ -63,6 +64,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
 | [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | fixed |
 | [unrelated-damage-revives-a-disarmed-record](unrelated-damage-revives-a-disarmed-record.md) | 1 | lost data | fixed |
+| [unstamped-backup-outranks-a-later-one](unstamped-backup-outranks-a-later-one.md) | 1 | lost data, broken promise | **open** |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
 | [batches-of-help-hold-up-a-rescue](batches-of-help-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
 | [batches-of-middling-answers-exhaust-memory](batches-of-middling-answers-exhaust-memory.md) | 1 | security, crash or hang | fixed |
@@ -81,6 +83,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-report-sets-the-price](one-report-sets-the-price.md) | 1 | wrong answer, security | fixed |
 | [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |
 | [repeat-resets-a-lone-builders-limit](repeat-resets-a-lone-builders-limit.md) | 1 | security | fixed |
+| [replaced-waiting-payment-stays-in-view](replaced-waiting-payment-stays-in-view.md) | 1 | wrong answer, security | **open** |
 | [rungs-readable-by-all](rungs-readable-by-all.md) | 1 | security | fixed |
 | [second-rival-is-never-told](second-rival-is-never-told.md) | 1 | security, broken promise | **open** |
 | [short-batches-swell-a-hundredfold](short-batches-swell-a-hundredfold.md) | 1 | security, crash or hang | fixed |
@@ -153,11 +156,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
+| [arming-again-overwrites-the-lighter-witness](arming-again-overwrites-the-lighter-witness.md) | 2 | lost data | **open** |
 | [example-drops-a-refused-close](example-drops-a-refused-close.md) | 2 | lost data | **open** |
 | [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
 | [one-fellow-wipes-the-only-chain](one-fellow-wipes-the-only-chain.md) | 2 | lost data | fixed |
 | [read-outage-wipes-the-chain](read-outage-wipes-the-chain.md) | 2 | lost data | fixed |
 | [restart-empties-a-backup](restart-empties-a-backup.md) | 2 | lost data | fixed |
+| [restored-firing-outranks-a-later-backup](restored-firing-outranks-a-later-backup.md) | 2 | lost data, broken promise | **open** |
 | [rewrite-drops-confirmed-ancestors](rewrite-drops-confirmed-ancestors.md) | 2 | lost data | **open** |
 | [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
 | [stale-group-log-undoes-abandonments](stale-group-log-undoes-abandonments.md) | 2 | lost data | **open** |
@@ -324,6 +329,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | **open** |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
+| [tombstones-use-up-the-reserve](tombstones-use-up-the-reserve.md) | 2 | broken promise | **open** |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
 | [undone-conflict-leaves-a-beaten-remainder](undone-conflict-leaves-a-beaten-remainder.md) | 2 | broken promise | **open** |
 | [unread-runs-make-a-restore-revive](unread-runs-make-a-restore-revive.md) | 2 | broken promise | fixed |

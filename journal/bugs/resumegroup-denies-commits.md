@@ -7,9 +7,13 @@
 - **Cases:** `resumed_group_denies_no_acknowledged_package`
 - **Tests:** `a_resumed_group_denies_no_record_until_the_silent_member_is_back_or_written_off`
 
-## Known issue
+## How it showed
 
-An acknowledged package is -5, where the group cannot know.
+After `resumegroup`, a package that only the silent member had was -5.
+
+## Cause
+
+The resumed group took its log for whole, which it could not know.
 
 ## Fix
 

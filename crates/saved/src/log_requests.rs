@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
+use ferro_group::Restraint;
 
-use super::catalog::{Entry, State};
+use super::catalog::{Entry, RecordSlot, State};
 use super::context::Context;
 use super::disk::format::Serial;
 use super::record::Record;
 use super::record::{PackageId, Timestamp};
-use super::restraint::Withheld;
 
 /// A reorganization can give every record ancestors at once. Each member finds those by itself too.
 const MAX_ANCESTOR_BYTES: usize = 16 << 20;
@@ -37,6 +37,14 @@ pub(super) struct LogRequests {
     /// Those that a reorganization has undone. A member that was away never sees their blocks.
     ancestors: BTreeMap<Txid, Tx>,
     ancestor_bytes: usize,
+}
+
+/// The records that have missed their turn under a [`Restraint`]. A lone node has none.
+#[derive(Debug, Default)]
+pub(super) struct Withheld {
+    pub(super) slots: BTreeSet<RecordSlot>,
+    /// The strictest that any of them has met.
+    pub(super) restraint: Restraint,
 }
 
 impl LogRequests {

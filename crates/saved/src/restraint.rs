@@ -3,21 +3,11 @@
 //! A rung that has been shown cannot be taken back. So such a record still follows the chain, but is not
 //! offered and does not climb until the member's [`Restraint`] is lifted.
 
-use std::collections::BTreeSet;
-
 use ferro_group::Restraint;
 
 use super::catalog::RecordSlot;
 use super::context::Context;
 use super::reconciler::Reconciler;
-
-/// The records that have missed their turn. A lone node has none.
-#[derive(Debug, Default)]
-pub(super) struct Withheld {
-    slots: BTreeSet<RecordSlot>,
-    /// The strictest that any of them has met.
-    restraint: Restraint,
-}
 
 impl Context<'_> {
     /// Whether this is a member that must leave some records alone for now.
