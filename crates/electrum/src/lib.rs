@@ -19,6 +19,7 @@ mod notifications;
 mod old_blocks;
 mod server;
 mod session;
+mod stocktaking;
 mod subscriptions;
 
 use std::sync::Arc;
@@ -98,7 +99,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> anyhow::Result<
         () = server.damaged.cancelled() => Exit::Damaged,
         _ = join_all(listeners.iter().map(|listener| listener.run(&server))) => Exit::Stopped,
         () = drop_stale_subscribers(&server) => Exit::Stopped,
-        () = old_blocks::watch(&server) => Exit::Stopped,
+        () = stocktaking::watch(&server) => Exit::Stopped,
         () = keep_merging(&server) => Exit::Stopped,
     };
     ending.cancel();
