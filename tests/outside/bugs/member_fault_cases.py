@@ -87,5 +87,30 @@ def member_that_was_cut_off_from_all_shows_no_rung_of_an_ended_ladder():
     promise(fee == 1_500, f"a bump of 1,500 sat had ended the ladder. After a member's outage, the builder holds {fee} sat")
 
 
+def wait_for_a_survivors_top_rung(pauses):
+    """The survivor stands still for 1.2 s at a time, and runs for 0.2 s in between."""
+    with Group() as group:
+        *others, survivor = group.settled()
+        rungs = ladder_that_all_have(group, deadline=5)
+        [member.kill() for member in others]
+        time.sleep(1.5)
+        survivor.pause()
+        group.builder.block(), group.builder.block()
+        began = time.monotonic()
+        for _ in range(pauses):
+            survivor.pause(), time.sleep(1.2), survivor.resume(), time.sleep(0.2)
+            if group.builder.holds(rungs[-1]):
+                break
+        happens(lambda: group.builder.holds(rungs[-1]), 10)
+        return time.monotonic() - began
+
+
+@case
+def sole_survivor_that_keeps_stalling_meets_its_deadline():
+    need(wait_for_a_survivors_top_rung(1) < 5, "the top rung was late after a single pause")
+    seconds = wait_for_a_survivors_top_rung(8)
+    promise(seconds < 10, f"the top rung took {seconds:.0f} s to reach the builder")
+
+
 if __name__ == "__main__":
     run_cases()
