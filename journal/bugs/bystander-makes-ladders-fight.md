@@ -1,0 +1,31 @@
+# bystander-makes-ladders-fight
+
+- **State:** open
+- **Rank:** 1
+- **Kind:** security, broken promise
+- **Found by:** the independent test of the fixes for ladders
+- **Cases:** `a_small_payment_in_their_cluster_does_not_make_ladders_bid_against_each_other`
+- **Tests:** none
+
+## Known issue
+
+One small payment in a full cluster makes a node's ladders bid each other to the top.
+
+## How it showed
+
+- **Steps:** Pool a payout with 41 outputs, and somebody's payment of 200 sat from the last. Submit 40 closes with ladders from 1,000 sat, whose fee coins are the other outputs.
+- **Expected:** All stay on their first rungs, as they do without the payment.
+- **Got:** 31 of them pay their top rung of 2,048,000 sat. The payment is sent only once, and with 32 ladders it was still pooled at the end.
+
+Six armed ladders of 25,000 to 30,000 vbytes on one cheat do the same beside a payment of 150 sat. They go from 80,000 sat to as much as 10,240,000.
+
+## Cause
+
+The payment is the cluster's worst chunk, and too small to make room. So each refusal names it and one pooled rung.
+`Fellows::ahead_of` (`crates/saved/src/ladder/fellows.rs`) waits only if every conflict is a fellow's, so the ladder outbids both. The payment then fits again and comes back, and the loser meets the same refusal.
+
+5c6418f6 fails even without the payment: the fix of `justices-bid-against-each-other` does not reach this. The model's `is_behind_fellows` has the same rule, so it demands this fight.
+
+## Cure
+
+Wait whenever a fellow's rung that pays for the next block would have to go, unless another conflict double-spends this ladder or descends from that rung. A victim that is named only for room is no reason to climb.
