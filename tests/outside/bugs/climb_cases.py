@@ -1,7 +1,8 @@
 """What makes a ladder climb, and what keeps it from climbing. Each case passes its control first."""
 import time
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import Net, case, need, promise, run_cases, wait
+from harness import Net, Route, case, need, promise, run_cases, wait
 from ferro import Tx, coin
 from remainder_cases import hexes, rungs_on, saved
 
@@ -60,6 +61,61 @@ def a_small_payment_in_their_cluster_does_not_make_ladders_bid_against_each_othe
     need(bids_beside(False) == 40_000, "they climbed without the payment")
     bids = bids_beside(True)
     promise(bids <= 160_000, f"beside a payment of 200 sat, 40 ladders bid {bids} sat, where 40,000 would do")
+
+
+CLOSE = Tx([coin(0)], 0, anchor=True)
+
+
+def rungs_climbed(while_apart):
+    """In three blocks that leave out the rung which their builder holds. Beforehand the two pools are briefly apart."""
+    with Net(relays=1) as (builder, relay):
+        builder.start().reaches(0).mine()
+        route = Route(builder)
+        relay.start(addnode=[route], published=[route]).reaches(1)
+        route.is_cut = True
+        while_apart(builder, relay)
+        route.is_cut = False
+        rungs = [Tx([CLOSE.anchor, coin(1)], 1_000 << n) for n in range(7)]
+        saved(relay.armladder([CLOSE.hex], hexes(rungs), 100))
+
+        def held():
+            time.sleep(2)
+            wait(lambda: any(map(builder.holds, rungs)), "the builder to hold a rung")
+            return [builder.holds(rung) for rung in rungs].index(True)
+        first = last = held()
+        for _ in range(3):
+            builder.block()
+            last = held()
+        return last - first
+
+
+def climbs_as_its_control_does(control, trouble):
+    with ThreadPoolExecutor() as both:
+        usual, climbed = both.map(rungs_climbed, (control, trouble))
+    need(usual == 3, f"the control climbed {usual} rungs")
+    promise(climbed == 3, f"three blocks passed over the rung that their builder held, and it climbed {climbed} rungs")
+
+
+@case
+def a_ladder_climbs_although_only_its_own_node_has_a_rival_of_its_parent():
+    def refused_once(builder, _):
+        builder.accept(Tx([coin(0)], 1_200))
+
+    def pinned_at_home(builder, relay):
+        refused_once(builder, relay)
+        relay.accept(Tx([coin(0)], 100_000, pad=90_000))
+    climbs_as_its_control_does(refused_once, pinned_at_home)
+
+
+@case
+def a_ladder_climbs_although_it_waits_behind_one_that_no_builder_holds():
+    def pinned_coin(builder, _):
+        builder.accept(Tx([coin(2)], 100_000, pad=90_000))
+
+    def pinned_fellow(builder, relay):
+        pinned_coin(builder, relay)
+        saved(relay.submitladder([CLOSE.hex], hexes(Tx([CLOSE.anchor, coin(2)], 10_000 * n) for n in range(1, 9)), 100))
+    climbs_as_its_control_does(pinned_coin, pinned_fellow)
 
 
 if __name__ == "__main__":

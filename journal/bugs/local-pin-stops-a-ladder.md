@@ -1,0 +1,27 @@
+# local-pin-stops-a-ladder
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** broken promise
+- **Found by:** the independent test of the fixes for ladders
+- **Cases:** `a_ladder_climbs_although_only_its_own_node_has_a_rival_of_its_parent`
+- **Tests:** none
+
+## Known issue
+
+A pin on a ladder's parent that only its own node holds can keep blocks from raising it until its deadline is near.
+
+## How it showed
+
+- **Steps:** Give the relay a rival of the parent that no rung outbids, and the builder a cheap one. Arm the ladder, which outbids the cheap one. Make three blocks without it.
+- **Expected:** It climbs three rungs, as it does without the pin, and at 5c6418f6.
+- **Got:** It stays, although every builder holds it. At a builder's own node, the pin alone does that.
+
+## Cause
+
+The fix of `locked-ladder-climbs-to-its-top` spares a ladder whose parent is replaced, unless `Climb::is_held` (`crates/saved/src/ladder/climb.rs`). Only a new refusal updates that, since `builders_answered` (`crates/saved/src/wakeups.rs`) returns early for other news.
+So it stays false after the builders have taken the next rung. A builder's node takes it for false if no refusal ever came.
+
+## Cure
+
+Update `is_held` when the ladder is delivered too, and forget it when the rung changes. Better, read the receipts when a block is counted.
