@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import Net, Route, case, need, promise, run_cases, wait
 from ferro import Tx, coin
-from remainder_cases import hexes, rungs_on, saved
+from remainder_cases import hexes, rungs_on, saved, shown_sat
 
 
 def linked(builder, relay):
@@ -116,6 +116,30 @@ def a_ladder_climbs_although_it_waits_behind_one_that_no_builder_holds():
         pinned_coin(builder, relay)
         saved(relay.submitladder([CLOSE.hex], hexes(Tx([CLOSE.anchor, coin(2)], 10_000 * n) for n in range(1, 9)), 100))
     climbs_as_its_control_does(pinned_coin, pinned_fellow)
+
+
+def first_sweep_sat(blocks):
+    """Arms a claim, and a ladder that sweeps it after a delay of eight blocks."""
+    with Net() as (node,):
+        node.start().reaches(0).mine(20)
+        commitment = Tx([coin(0)], 1_000)
+        claim = Tx([commitment.out(0)], 1_000)
+        rungs = [Tx([claim.out(0)], 1_000 << n, sequence=8) for n in range(12)]
+        saved(node.armladder([claim.hex], hexes(rungs), blocks))
+        node.block(commitment)
+        wait(lambda: node.holds(claim), "the ladder to fire")
+        for _ in range(8):
+            node.mine()
+            time.sleep(0.2)
+        wait(lambda: shown_sat(node, rungs), "the delay to end")
+        return shown_sat(node, rungs)
+
+
+@case
+def an_armed_deadline_does_not_fall_within_the_delay_of_its_own_parent():
+    need(first_sweep_sat(100) == 1_000, "it climbed with a distant deadline")
+    paid = first_sweep_sat(6)
+    promise(paid == 1_000, f"the first rung that any block could hold pays {paid} sat, not 1000")
 
 
 if __name__ == "__main__":
