@@ -57,6 +57,12 @@ pub trait ChainView {
     fn time_waited(&self) -> Duration {
         Duration::ZERO
     }
+
+    /// While a failing disk holds the tip back, a view that also has the later blocks' heights and times, and the
+    /// parents in them that armed records await.
+    fn ahead(&self) -> Option<Box<dyn ChainView + '_>> {
+        None
+    }
 }
 
 /// How long one slice of the main loop's work may wait for the disk. Slices are sized for coins that

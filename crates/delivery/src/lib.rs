@@ -22,6 +22,7 @@ mod delivery;
 mod endpoint;
 mod neighbours;
 mod parcel;
+mod pieces;
 mod refusals;
 mod sender;
 #[cfg(test)]
@@ -33,6 +34,7 @@ pub use context::Context;
 pub use courier::{Courier, CourierStats};
 pub use delivery::{Delivery, DeliveryStats};
 pub use endpoint::{Endpoint, EndpointStats, heavier_twin};
+pub use pieces::Pieces;
 pub use sender::{BuilderRefusal, News, Receipts, SenderStats};
 
 /// Choices about the courier.

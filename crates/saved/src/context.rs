@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use ferro_chain::{BlockHash, ChainView, Tx};
+use ferro_chain::{BlockHash, ChainView, Tx, Txid};
 use ferro_linearize::{FeeRate, TxSet};
 use ferro_pool::{
     Accepted, Bid, BidAccepted, Member, MemberOutcome, Options, Pool, Reason, Refusal,
 };
 use ferro_wire::Clock;
 
+use super::ancestors::pooled_tx;
 use super::ladder::base::Heights;
 use super::log::Log;
 
@@ -124,6 +125,12 @@ impl Context<'_> {
 
     pub(super) fn is_pooled(&self, txs: &[Tx]) -> bool {
         txs.iter().all(|tx| self.pool.contains(&tx.txid()))
+    }
+
+    /// A transaction that is pooled, or in a block that the disk keeps the tip from.
+    pub(super) fn tx_above_tip(&self, txid: &Txid) -> Option<Tx> {
+        let skimmed = || self.chain.ahead()?.confirmed_tx(txid, self.tip_height() + 1);
+        pooled_tx(self.pool, txid).or_else(skimmed)
     }
 
     pub(super) fn tip_height(&self) -> u32 {

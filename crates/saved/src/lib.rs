@@ -261,8 +261,11 @@ impl Saved {
         }
     }
 
-    /// Follows the headers while the disk holds the tip back.
+    /// Follows the headers and the heartbeats, while the disk or a lack of blocks holds the tip back.
     pub fn handle_held_back(&mut self, cx: &mut Context<'_>) {
+        if let Some(ahead) = cx.chain.ahead() {
+            self.watcher.end_locks(&*ahead);
+        }
         if self.reconciler.ladders.set_height(cx.reached_height()) {
             self.reconciler.make_pressing_due();
         }

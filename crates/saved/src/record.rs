@@ -140,6 +140,8 @@ pub(super) struct CountStart {
 impl Fuse {
     /// A parent that is not in the chain counts as being in the next block. `None` if there is no parent.
     pub(super) fn deadline_height(&self, chain: &dyn ChainView) -> Option<u32> {
+        let ahead = chain.ahead();
+        let chain = ahead.as_deref().unwrap_or(chain);
         let height = |txid| chain.confirmed_height(txid).unwrap_or(chain.tip().height + 1);
         Some(self.counted_from(self.start.parents.iter().map(height).min()?))
     }

@@ -1,6 +1,6 @@
 //! What the rest of the node asks of the [`Watcher`](super::watch::Watcher), which shares the packages' store.
 
-use ferro_chain::{Chain, Txid};
+use ferro_chain::{Chain, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 
@@ -41,6 +41,11 @@ impl Saved {
             subjects.chain(arming.coins().map(Subject::Coin)).flat_map(|it| catalog.find(it));
         kin.any(|(_, entry)| is_unknown(entry))
             .then_some(Reply::Void { committed, has_ended: true })
+    }
+
+    /// Takes a block that the disk keeps the tip from, and returns the parents in it that armed records await.
+    pub fn handle_skimmed(&mut self, txs: &[Tx]) -> Vec<Tx> {
+        self.watcher.handle_skimmed(txs)
     }
 
     /// Takes what a [`SearchJob`] found.

@@ -10,6 +10,7 @@ mod moving;
 mod next_tip;
 mod pruning;
 mod saving;
+mod skimming;
 mod tree;
 mod trial;
 mod validate;
@@ -34,6 +35,7 @@ pub use next_tip::NextTip;
 use pruning::Pruning;
 pub use pruning::{MIN_KEEP_BLOCKS, Retention};
 use saving::Saving;
+use skimming::Skimming;
 pub use tree::{HeaderEntry, HeaderId, HeaderTree};
 pub use trial::Trial;
 
@@ -75,6 +77,7 @@ pub struct Chain {
     /// Where the tip was before the stages of a reorganization, until they have been reported.
     left_tip: Option<HeaderId>,
     saving: Saving,
+    skimming: Skimming,
     pruning: Pruning,
     mending: Mending,
     backfill: Backfill,
@@ -170,6 +173,7 @@ impl Chain {
             is_reorganizing: false,
             left_tip: None,
             saving: Saving::default(),
+            skimming: Skimming::default(),
             pruning,
             mending: Mending::default(),
             backfill,
@@ -460,6 +464,10 @@ impl ChainView for Chain {
 
     fn knows_spender_of(&self, outpoint: &OutPoint) -> bool {
         !self.may_have_forgotten_spender(outpoint) && !self.has_damaged_coins()
+    }
+
+    fn ahead(&self) -> Option<Box<dyn ChainView + '_>> {
+        Some(Box::new(self.skimmed()?))
     }
 
     fn time_waited(&self) -> Duration {

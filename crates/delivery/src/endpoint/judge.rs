@@ -11,7 +11,7 @@ use ferro_wire::carry::{Key, Request};
 use ferro_wire::courier::{Answer, Question, start_of};
 
 use super::watches::{Watch, Watches};
-use crate::Context;
+use crate::{Context, Pieces};
 
 /// The most childless members of an offer, and the most transactions in its way that are watched. No package has
 /// more, and a pin of 64 fits. Without this bound, each of thousands of links could have 512 kept for one request.
@@ -50,6 +50,10 @@ pub(super) struct Offer {
     childless: Vec<Txid>,
     blockers: Vec<Txid>,
     parts_left: usize,
+    /// Those of the refused parts. They are tried one at a time, once every part has had its verdict.
+    pieces: Vec<Pieces>,
+    /// The first transaction of the piece that the intake has.
+    piece: Option<Tx>,
 }
 
 impl Judge {
@@ -82,6 +86,7 @@ impl Judge {
         let token = verdict.token?;
         let offer = self.offers.get_mut(&token).expect("each part gets one verdict");
         offer.note(token, verdict, cx);
+        offer.submit_piece(token, cx);
         if offer.parts_left > 0 {
             return None;
         } else if let Watch::Carried { key, .. } = offer.watch
@@ -156,6 +161,8 @@ impl Offer {
             childless,
             blockers,
             parts_left,
+            pieces: Vec::new(),
+            piece: None,
         }
     }
 
@@ -166,6 +173,20 @@ impl Offer {
             let target = part[0].txid();
             cx.intake
                 .submit(Arrival { origin, token, txs: part.into(), target, priority }, cx.pool);
+        }
+    }
+
+    fn submit_piece(&mut self, token: u64, cx: &mut Context<'_>) {
+        while self.parts_left == 0
+            && cx.intake.is_open(self.origin)
+            && let Some(pieces) = self.pieces.last_mut()
+        {
+            if let Some(piece) = pieces.next_for(cx.pool) {
+                self.piece = Some(piece[0].clone());
+                self.submit_parts(token, vec![piece], cx);
+            } else {
+                self.pieces.pop();
+            }
         }
     }
 
@@ -182,6 +203,9 @@ impl Offer {
                 }
             }
             Outcome::Refused { refusal, .. } | Outcome::Invalid(refusal) => {
+                if let Some((tx, pieces)) = self.piece.as_ref().zip(self.pieces.last_mut()) {
+                    return pieces.note_refusal(tx, &refusal);
+                }
                 let missing = refusal.missing.iter().map(|outpoint| outpoint.txid);
                 self.fail(
                     Answer::refused(&refusal),
@@ -191,9 +215,12 @@ impl Offer {
                 let parts = unconfirmed_parts(&verdict.txs, cx.view);
                 if parts.len() > 1 && cx.intake.is_open(self.origin) {
                     self.submit_parts(token, parts, cx);
+                } else {
+                    self.pieces.extend(Pieces::of(&verdict.txs, &refusal, cx.pool));
                 }
             }
             Outcome::Dropped => {
+                self.pieces.clear();
                 cx.intake.charge(self.origin, verdict.cost_ops, cx.now, cx.outbox);
                 self.fail(Answer::Later, []);
             }

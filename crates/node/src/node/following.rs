@@ -142,6 +142,9 @@ impl Node {
         if self.is_relaying() {
             self.follow_other_sides();
         }
+        while self.chain.skim(|txs| self.saved.handle_skimmed(txs)) {
+            self.with_blocks(Blocks::advance);
+        }
         if self.chain.held_back_from().is_some() {
             self.drive_saved(Saved::handle_held_back);
         }

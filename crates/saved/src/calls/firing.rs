@@ -17,7 +17,7 @@ use super::import::{MAX_SKEW_US, take_over};
 use super::relations::{Handle, spenders};
 use super::survey::Survey;
 use crate::StorageError;
-use crate::ancestors::{missing_from, pooled_tx};
+use crate::ancestors::missing_from;
 use crate::catalog::{Catalog, Entry};
 use crate::chain_status::{Outlook, RungOutlook};
 use crate::context::Context;
@@ -144,7 +144,7 @@ impl Fired {
         if is_buried(&record, reconciler, cx) {
             return Ok(Vec::new());
         }
-        record.ancestors = missing_from(&record, |txid| pooled_tx(cx.pool, txid)).into();
+        record.ancestors = missing_from(&record, |txid| cx.tx_above_tip(txid)).into();
         shed_excess(&mut record);
         set_priorities(&mut record, cx);
         rise_above_kin(&mut record, &reconciler.records.catalog);

@@ -15,7 +15,7 @@ use ferro_pool::blockers::{Blockers, Subject};
 use ferro_pool::{Reason, Refusal};
 use ferro_wire::Moment;
 
-use super::ancestors::{find_tx, missing_from, pooled_tx};
+use super::ancestors::{find_tx, missing_from};
 use super::bulky::is_bulky;
 use super::cache::{Effect, Shown};
 use super::catalog::{Entry, RecordSlot, State, Told};
@@ -403,7 +403,7 @@ impl Reconciler {
 
     /// An ancestor that is not in the chain, from wherever this node has it.
     fn unconfirmed_tx(&self, txid: &Txid, once_confirmed: &[Tx], cx: &Context<'_>) -> Option<Tx> {
-        pooled_tx(cx.pool, txid).or_else(|| {
+        cx.tx_above_tip(txid).or_else(|| {
             cx.chain.confirmed_height(txid).is_none().then_some(())?;
             (find_tx(once_confirmed, txid))
                 .or_else(|| self.records.shared.get(txid).cloned())

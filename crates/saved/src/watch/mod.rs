@@ -337,6 +337,27 @@ impl Watcher {
         self.waking.handle_tip_change(is_reorganization, &mut self.table, chain);
     }
 
+    /// Wakes the armed rows that await any of `txs`, and returns those.
+    pub fn handle_skimmed(&mut self, txs: &[Tx]) -> Vec<Tx> {
+        let (table, mut awaited) = (&mut self.table, Vec::new());
+        let subjects = txs.iter().map(|tx| Subject::Tx(tx.txid()));
+        let indexed = table.index.find_places(subjects.clone());
+        let mut found = Vec::from_iter(indexed.into_iter().map(|(at, slot)| (at, Slot(slot))));
+        for (at, subject) in subjects.enumerate() {
+            found.extend(table.listeners_of(subject).into_iter().map(|slot| (at, slot)));
+        }
+        for (at, slot) in found.into_iter().filter(|(_, slot)| table.armed.contains(*slot)) {
+            table.woken.insert(slot);
+            awaited.push(txs[at].clone());
+        }
+        awaited
+    }
+
+    /// Wakes the armed rows whose locks have ended in a [view that is ahead](ChainView::ahead) of the tip.
+    pub fn end_locks(&mut self, ahead: &dyn ChainView) {
+        self.waking.handle_tip_change(false, &mut self.table, ahead);
+    }
+
     pub fn handle_searched(&mut self, outcome: SearchOutcome) {
         self.scan.handle_searched(outcome);
     }

@@ -168,7 +168,9 @@ impl Waking {
         let records = &parts.reconciler.records;
         let Some(row) = read::<Row>(Key::Row(slot), &records.store)? else { return Ok(()) };
         let Some(armed) = row.item.armed() else { return Ok(()) };
-        let is_awaiting = armed.lacks_awaited_parent(cx.pool, cx.chain);
+        let ahead = cx.chain.ahead();
+        let chain = ahead.as_deref().unwrap_or(cx.chain);
+        let is_awaiting = armed.lacks_awaited_parent(cx.pool, chain);
         // Nearly every row ends here, before its transactions are hashed.
         if is_awaiting && row.item.subjects().all(|it| records.catalog.find(it).next().is_none()) {
             self.follow_funding((slot, &row), parts, cx);
@@ -179,15 +181,15 @@ impl Waking {
             return Ok(());
         }
         let mut fired = armed.fired(arming.clone(), row.stamp, parts.table.index_of(slot, &row));
-        let missing = arming.missing_parents(cx.pool, cx.chain);
+        let missing = arming.missing_parents(cx.pool, chain);
         let is_closed = !missing.is_empty() && self.follow_funding((slot, &row), parts, cx);
         if !is_closed {
             note((slot, &row), BlockId::at(0, cx.chain), &mut parts.reconciler.records.store);
         }
         // The index does not know a parent that was there at the arming, so no block would tell of its return.
         let lock = match missing.is_empty() {
-            true => arming.lock(cx.chain),
-            false => Some(Lock::Height(cx.tip_height() + 1)),
+            true => arming.lock(chain),
+            false => Some(Lock::Height(chain.tip().height + 1)),
         };
         match lock {
             Some(_) if is_awaiting => {}
@@ -195,7 +197,7 @@ impl Waking {
             Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
             None => {
                 if armed.ladder.is_some() {
-                    fired.fuse.start = count_start((&arming, armed), cx.pool, cx.chain);
+                    fired.fuse.start = count_start((&arming, armed), cx.pool, chain);
                 }
                 parts.calls.fire(fired, parts.reconciler, cx);
                 parts.table.ending.insert(slot);

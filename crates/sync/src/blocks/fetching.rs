@@ -52,6 +52,7 @@ impl Blocks {
         let asked = chain.asked_bodies().into_iter().filter(|id| self.has_source(*id, chain));
         lost.extend(asked.take(MAX_ASKED_BLOCKS));
         lost.extend(self.far.lacking());
+        lost.extend(chain.lacking_to_skim());
         self.fetches.retain(|id, fetch| {
             let is_lacking = tree[*id].tx_count() == 0 && !lost.contains(id);
             let is_wanted = is_lacking && tips.iter().any(|tip| tree.leads_to(*id, *tip));
@@ -81,11 +82,13 @@ impl Blocks {
     /// come last, and of them first those that clients wait for.
     pub(super) fn send_requests(&mut self, context: &mut Context<'_>) {
         let chain = &*context.chain;
-        if self.fetches.is_empty() || !chain.has_room() {
+        if self.fetches.is_empty() {
             return;
         }
+        let (has_room, to_skim) = (chain.has_room(), chain.lacking_to_skim());
         let (mut txs_ahead, mut bytes_ahead) = (0, 0);
         let mut fetches: Vec<_> = self.fetches.iter_mut().collect();
+        fetches.retain(|(id, _)| has_room || to_skim == Some(**id));
         let asked = chain.asked_bodies();
         fetches.sort_by_key(|(id, _)| {
             let can_wait = self.far.lacking() == Some(**id)
@@ -347,6 +350,8 @@ impl Blocks {
             self.setbacks.remove(&id);
             if self.far.lacking() == Some(id) {
                 return self.far.take(Arc::new(block));
+            } else if context.chain.lacking_to_skim() == Some(id) {
+                return context.chain.take_to_skim(id, Arc::new(block));
             }
             self.note_whole_block(id, context.chain, context.now);
             if let Err(error) = context.chain.add_block(Arc::new(block), checked) {

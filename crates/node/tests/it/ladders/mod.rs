@@ -1,6 +1,7 @@
 //! A ladder at a relay, among real builders and with real timestamps.
 
 mod counting;
+mod cut_off;
 pub mod world;
 
 use std::time::Duration;

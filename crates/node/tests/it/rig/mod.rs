@@ -38,7 +38,7 @@ type Tamper = Box<dyn FnMut([usize; 2], &mut CarryMessage) -> bool>;
 pub struct Rig {
     pub now: Moment,
     pub hosts: Vec<Host>,
-    /// Whether links between hosts carry packages by gossip, and by courier. They always carry blocks.
+    /// Whether links between hosts carry packages by gossip, and by courier.
     pub carries_gossip: bool,
     pub carries_parcels: bool,
     pub carries_heartbeats: bool,
@@ -90,6 +90,8 @@ pub struct Host {
     pub events: Vec<Event>,
     /// A paused node takes no inputs. They wait for it, and its links stay open.
     pub is_paused: bool,
+    /// Unless this is set, it gets no message about blocks.
+    pub hears_blocks: bool,
     /// While this is set, a commit of the chain never ends.
     pub is_chain_hung: bool,
     /// How long such a commit waits before it reaches the disk.
@@ -125,6 +127,7 @@ impl Rig {
             has_had_peers: false,
             events: Vec::new(),
             is_paused: false,
+            hears_blocks: true,
             is_chain_hung: false,
             commit_time: Duration::ZERO,
             commit: None,
@@ -399,6 +402,9 @@ impl Rig {
                             || purpose.is_some() && purpose == self.drops_offers_on
                     }
                     Message::Heartbeat(_) => !self.carries_heartbeats,
+                    Message::Block(_) if other.is_some_and(|to| !self.hosts[to].hears_blocks) => {
+                        true
+                    }
                     Message::Block(BlockMessage::Preview(_)) => !self.carries_previews,
                     _ => false,
                 };
