@@ -1,15 +1,11 @@
 # armed-ladders-bid-against-each-other
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent test of saved records
 - **Cases:** `armed_ladders_bid_against_each_other`
-- **Tests:** none
-
-## Known issue
-
-A ladder that is signed and armed again pays its top rung.
+- **Tests:** `a_rival_is_outbid_although_another_ladder_spends_from_it`, `armed_ladders_bid_against_each_other`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ A ladder that is signed and armed again pays its top rung.
 ## Cause
 
 A record that was armed ends no other (`record.rs:201`, `supersede.rs:95`), even after the pool has accepted it. The journal gives that rule. No document for users does. Lines are those of 5c6418f6.
+
+## Fix
+
+A ladder [waits behind another ladder of its node](../own-ladders.md) that pays for the next block, whether its own pool or a builder names that one. Both records stay.
+
+## Cost
+
+No format or protocol changes. Of two ladders that share a coin, the cheaper may now win. Each refused rung costs a lookup of its conflicts, which was not measured. Different ladders on separate nodes still outbid each other.

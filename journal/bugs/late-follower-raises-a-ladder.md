@@ -1,17 +1,13 @@
 # late-follower-raises-a-ladder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent test of groups under faults
 - **Cases:** `follower_that_is_late_for_a_block_raises_no_ladder`
-- **Tests:** none
+- **Tests:** `a_follower_that_is_late_for_a_block_raises_no_ladder`
 
-## Known issue
-
-A ladder that you submit to a group just after a block can pay thousands of times what it needs, if one member is still validating that block.
-
-## Conditions
+## How it showed
 
 It takes no fault. A block conflicts a pooled rival of 3,000,000 sat. The gateway shows that block, and acknowledges a ladder on its rung of 1,000 sat. One follower needs a second longer for the block. The builder then holds the rung of 4,096,000 sat, with no live rival and no further block. It holds the first rung if the wallet waits for that follower. A ladder should show "only the cheapest acceptable rung that would make the next block", and a group should answer as one node would.
 
@@ -22,3 +18,11 @@ A lone relay overpays in the same way if one of three builders is late for the b
 ## Cause
 
 The follower applies the ladder's entry on its old tip, and `choose` in `crates/saved/src/ladder/choice.rs` goes by its old pool. `permit` in `crates/saved/src/log_requests.rs` asks for that rung. The request names no tip, and `may_climb` in `crates/saved/src/calls/member/mod.rs` logs it unchecked. `heed_builders` in `crates/saved/src/ladder/climb.rs` likewise takes a refusal from any tip.
+
+## Fix
+
+A member asks for no climb while it hears a ready member with more work. It hears of that work before any entry that was judged from that tip.
+
+## Cost
+
+A late member's climbs wait for its block. The last form above remains: a ladder still heeds the refusal of a builder that is late for a block. A refusal names no tip, and going by heartbeats would hold back true climbs after every block.

@@ -1,15 +1,11 @@
 # locked-ladder-climbs-to-its-top
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of validity and policy
 - **Cases:** `an_armed_ladder_does_not_climb_while_its_delay_runs`, `a_ladder_does_not_climb_while_a_reorganization_has_locked_it`
-- **Tests:** none
-
-## Known issue
-
-Blocks that could not hold a rung count against it.
+- **Tests:** `blocks_cost_a_locked_ladder_nothing_even_while_its_node_is_down`, `blocks_cost_nothing_while_the_parent_is_replaced_unless_the_builders_hold_the_rung`
 
 ## How it showed
 
@@ -21,3 +17,11 @@ Blocks that could not hold a rung count against it.
 ## Cause
 
 `Climb::count` counts every block, whether or not the rung could have been in it (`crates/saved/src/ladder/climb.rs:206`). `review_ladder` starts that count even when `choice.is_acceptable` is false (`crates/saved/src/reconciler/mod.rs:477` and `:498`). The armed record fires early on purpose, so that its parent is sent (`crates/saved/src/watch/armed.rs:112`). Lines are those of 5c6418f6.
+
+## Fix
+
+A ladder counts no blocks while every rung is refused for something that no fee cures. Nor does it while a rival that no rung outbids has replaced its parent, if the builders refuse it too. The pause is in its record state, so it outlasts a restart. Blocks that come together with the hindrance, as in a reorganization, are free as well.
+
+## Cost
+
+No format changes. If a lock ends while the node is down, the blocks until its start are free. A hindered ladder may be judged twice after a block, which was not measured.
