@@ -31,11 +31,6 @@ pub struct SavedSettings {
 }
 
 impl SavedSettings {
-    /// What strangers' settled and ended records may take.
-    pub(super) fn stranger_closed_bytes(&self) -> u64 {
-        self.stranger_quota_bytes.saturating_mul(2)
-    }
-
     /// What abandonments, and the records that calls have ended, may take.
     pub(super) fn ended_quota_bytes(&self) -> u64 {
         self.quota_bytes.saturating_mul(2).max(if cfg!(test) { 8 << 10 } else { 64 << 20 })

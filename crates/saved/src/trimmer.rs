@@ -12,11 +12,11 @@ use super::record::{Submitter, Timestamp};
 
 /// No router's call is on its way for longer than this minute.
 const KEPT_US: u64 = 60_000_000;
-pub(super) const SLOTS_PER_SLICE: usize = 4_096;
+const SLOTS_PER_SLICE: usize = 4_096;
 /// Each costs a read of the disk.
-pub(super) const RECORDS_PER_SLICE: usize = 32;
+const RECORDS_PER_SLICE: usize = 32;
 /// Between two walks over the catalog.
-pub(super) const REST: Duration = Duration::from_secs(1);
+const REST: Duration = Duration::from_secs(1);
 
 pub(super) struct Trimmer {
     quota_bytes: u64,

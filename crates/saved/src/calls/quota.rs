@@ -1,5 +1,7 @@
 //! How much of the disk new records may take.
 
+use std::collections::BTreeMap;
+
 use super::draft::{Admission, PendingRecord, Then};
 use super::relations::Handle;
 use crate::StorageError;
@@ -19,6 +21,10 @@ pub(super) struct Quota {
     wallet_bytes: u64,
     stranger_bytes: u64,
     ended_bytes: u64,
+    keep_blocks: u32,
+    /// The bytes that strangers have added beyond what their fees pay for, by the height at which they did.
+    /// Settled and ended records count toward no quota, so this is what bounds the free ones among them.
+    unpaid: BTreeMap<u32, u64>,
 }
 
 /// The records that have been let in, and are not yet in the catalog.
@@ -35,6 +41,8 @@ impl Quota {
             wallet_bytes: settings.quota_bytes,
             stranger_bytes: settings.stranger_quota_bytes,
             ended_bytes: settings.ended_quota_bytes(),
+            keep_blocks: settings.keep_blocks,
+            unpaid: BTreeMap::new(),
         }
     }
 
@@ -45,10 +53,11 @@ impl Quota {
 
     /// Refuses a draft that does not fit.
     pub fn check(
-        &self,
+        &mut self,
         (entry, draft): (&Entry, &PendingRecord),
         writing: &Writing,
         records: &Records,
+        height: u32,
     ) -> Result<(), StorageError> {
         let bytes = writing.bytes[entry.submitter as usize] + u64::from(entry.disk_bytes);
         let fits =
@@ -79,14 +88,12 @@ impl Quota {
                 // Their bumps have room of their own, but not without end.
                 _ => (4 + u64::from(is_bump), whose),
             };
-            // The others make way long before this, unless the node has no time for that.
-            fits(
-                "strangers' settled",
-                stats.stranger_closed_bytes,
-                self.stranger_bytes,
-                (20, whose),
-            )?;
-            return fits("strangers' open", stats.stranger_bytes, self.stranger_bytes, share);
+            fits("strangers' open", stats.stranger_bytes, self.stranger_bytes, share)?;
+            let Then::Admit(Admission { gain_sat, .. }) = draft.then else { return Ok(()) };
+            // What a bump ends stays on disk.
+            let added = entry.disk_bytes.saturating_sub(repeated.map_or(0, |old| old.disk_bytes));
+            let unpaid = u64::from(added).saturating_sub(gain_sat.saturating_mul(BYTES_PER_SAT));
+            return self.allow_unpaid(unpaid, is_bump, height);
         }
         // A wallet's bump always fits, and so does the abandonment of what is here.
         if is_bump {
@@ -109,6 +116,22 @@ impl Quota {
             let share = if is_import { (8, share.1) } else { share };
             fits("ended", stats.ended_bytes, self.ended_bytes, share)?;
         }
+        Ok(())
+    }
+
+    /// While a record is kept, strangers may add a quota's worth of bytes for nothing, and their bumps as much again.
+    fn allow_unpaid(&mut self, bytes: u64, is_bump: bool, height: u32) -> Result<(), StorageError> {
+        if bytes == 0 {
+            return Ok(());
+        }
+        self.unpaid.retain(|at, _| height.saturating_sub(*at) <= self.keep_blocks);
+        let most = self.stranger_bytes.saturating_mul(1 + u64::from(is_bump));
+        if self.unpaid.values().sum::<u64>() + bytes > most {
+            return Err(StorageError::Failed(format!(
+                "strangers have lately added the {most} bytes that they may without a fee that pays for them"
+            )));
+        }
+        *self.unpaid.entry(height).or_default() += bytes;
         Ok(())
     }
 }

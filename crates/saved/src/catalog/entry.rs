@@ -147,11 +147,6 @@ impl Entry {
         self.is_wanted() && matches!(self.state, State::Conflicted { .. })
     }
 
-    /// Whether it is a stranger's, and has settled or ended.
-    pub(crate) fn may_make_way(&self) -> bool {
-        self.submitter == Submitter::Stranger && !self.is_open()
-    }
-
     /// The keys that the disk may hold it under.
     pub(crate) fn keys(&self) -> impl Iterator<Item = u64> + use<> {
         [self.serial.body_key()]

@@ -242,11 +242,6 @@ impl Catalog {
             .is_some_and(|entry| self.would_be_buried(entry.kind, entry.state, tip_height))
     }
 
-    /// The same, or else it is a stranger's and settled, and so may have to make way for others.
-    pub(super) fn may_expire(&self, slot: RecordSlot, tip_height: u32) -> bool {
-        self.is_buried(slot, tip_height) || self[slot].may_make_way()
-    }
-
     pub(super) fn would_be_buried(&self, kind: RecordKind, state: State, tip_height: u32) -> bool {
         self.term(kind, state).is_some_and(|term| end_height(term) <= tip_height)
     }
@@ -411,12 +406,9 @@ impl Catalog {
         let bytes = sign * i64::from(entry.disk_bytes);
         stats.bytes = stats.bytes.strict_add_signed(bytes);
         if entry.submitter == Submitter::Stranger {
-            let sum = match entry.state {
-                _ if !entry.is_open() => &mut stats.stranger_closed_bytes,
-                State::Unjudged => return,
-                _ => &mut stats.stranger_bytes,
-            };
-            *sum = sum.strict_add_signed(bytes);
+            if entry.is_open() && entry.state != State::Unjudged {
+                stats.stranger_bytes = stats.stranger_bytes.strict_add_signed(bytes);
+            }
             return;
         }
         if !entry.is_wanted() {

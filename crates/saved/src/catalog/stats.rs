@@ -27,8 +27,6 @@ pub struct SavedStats {
     pub ended_bytes: u64,
     /// The size on disk of strangers' pooled and waiting records, which have a quota of their own.
     pub stranger_bytes: u64,
-    /// The same for their settled and ended records.
-    pub stranger_closed_bytes: u64,
     /// The size on disk of all records, whatever their state.
     pub bytes: u64,
     /// How often the background pass has moved a record that nothing had woken.

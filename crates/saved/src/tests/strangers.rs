@@ -86,24 +86,52 @@ fn bytes_that_no_fee_pays_for_shut_out_no_broadcast() {
 }
 
 #[test]
-fn strangers_settled_records_shut_out_no_broadcast_and_take_bounded_room() {
+fn strangers_settled_records_shut_out_no_broadcast_and_all_reopen() {
     for rig in [Rig::new(Limits::default()), Rig::leader()] {
         let mut rig = rig.with_stranger_quota(20_000);
-        let justice = spend(&[coin(0)], 5_000).build();
-        assert!(rig.broadcast(&[&justice]));
-        rig.mine(&[&justice]);
+        let large = |index| spend(&[coin(index)], 20_000).witness_pad(15_000).build();
         for index in 1..20 {
-            let junk = spend(&[coin(index)], 5_000).witness_pad(15_000).build();
-            assert!(rig.broadcast(&[&junk]));
-            assert!(rig.saved.stats().bytes <= 60_000);
-            let confirmed = if index % 2 == 0 { junk } else { spend(&[coin(index)], 0).build() };
-            rig.reorganize(0, &[vec![confirmed]]);
+            assert!(rig.broadcast(&[&large(index)]));
+            let conflict = spend(&[coin(index)], 0).build();
+            rig.reorganize(0, &[vec![if index % 2 == 0 { large(index) } else { conflict }]]);
             if rig.log.is_some() { rig.commit() } else { rig.settle() }
         }
-        rig.reorganize(20, &vec![Vec::new(); 21]);
+        let pooled = spend(&[coin(0)], 5_000).build();
+        assert!(rig.relay(&[&pooled]) && rig.broadcast(&[&pooled]));
+        rig.reorganize(19, &vec![Vec::new(); 20]);
         rig.settle();
-        assert_eq!(rig.state(&justice), Some(Pooled), "the large ones made way");
+        (1..20).for_each(|index| assert_eq!(rig.state(&large(index)), Some(Pooled)));
+        assert_eq!(rig.saved.stats().open_bytes, 0, "none of it is the wallets'");
     }
+}
+
+#[test]
+fn blocks_do_not_multiply_the_bytes_that_no_fee_pays_for() {
+    let mut rig = Rig::new(Limits::default());
+    rig.settings.keep_blocks = 30;
+    let mut rig = rig.with_stranger_quota(20_000);
+    let copy_anothers = |rig: &mut Rig, index| {
+        let anothers = spend(&[coin(index)], 5_000).witness_pad(9_000).build();
+        assert!(rig.relay(&[&anothers]));
+        let is_saved = rig.broadcast(&[&anothers]);
+        rig.mine(&[&anothers]);
+        is_saved
+    };
+    (1..20).for_each(|index| _ = copy_anothers(&mut rig, index));
+    assert!(rig.saved.stats().bytes <= 20_000);
+    assert!(rig.broadcast(&[&spend(&[coin(0)], 500).build()]));
+    (0..30).for_each(|_| rig.mine(&[]));
+    assert!(copy_anothers(&mut rig, 20));
+}
+
+#[test]
+fn cheap_bumps_do_not_multiply_a_large_parent() {
+    let mut rig = Rig::new(Limits::default()).with_stranger_quota(40_000);
+    let parent = spend(&[coin(0)], 5_000).witness_pad(15_000).build();
+    let bump = |fee_sat| spend(&[Utxo::of(&parent, 0)], fee_sat).build();
+    (1..30).for_each(|nth| _ = rig.broadcast(&[&parent, &bump(200 * nth)]));
+    assert!(rig.saved.stats().bytes <= 120_000);
+    assert!(rig.broadcast(&[&parent, &bump(20_000)]));
 }
 
 #[test]

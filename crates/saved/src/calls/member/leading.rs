@@ -182,7 +182,12 @@ impl Calls {
         }
         let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
         if !call.is_free {
-            self.quota.check((&size, &draft), &self.writing, &reconciler.records)?;
+            self.quota.check(
+                (&size, &draft),
+                &self.writing,
+                &reconciler.records,
+                cx.tip_height(),
+            )?;
         }
         if call.position.is_parked() {
             self.park_call(draft, reconciler, cx)?;
@@ -264,7 +269,7 @@ impl Calls {
         // A reorganization may have revived one since.
         let is_buried = |serial: &Serial, height| {
             let slot = records.catalog.slot_of(*serial);
-            slot.is_some_and(|slot| records.catalog.may_expire(slot, height))
+            slot.is_some_and(|slot| records.catalog.is_buried(slot, height))
         };
         let due = due.filter(|serial| is_buried(serial, cx.tip_height()));
         // The agreed height also falls while the builders name a block that has yet to come.

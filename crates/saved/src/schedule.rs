@@ -1,14 +1,11 @@
 //! The background work, a slice at a time: read new blocks, reconcile the records that are due, end
 //! those that are buried, and when there is nothing else to do, recheck the waiting ones.
 
-mod making_way;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::DiskAllowance;
 use ferro_wire::Moment;
 
-use self::making_way::MakingWay;
 use super::cache::Shown;
 use super::catalog::{RecordSlot, State};
 use super::chain_status::RungOutlook;
@@ -32,7 +29,6 @@ const OFFER_WORK: usize = 3;
 pub(super) struct Schedule {
     rechecker: Rechecker,
     trimmer: Trimmer,
-    making_way: MakingWay,
     startup_index: Option<IndexWalk>,
     missed_wakeups: u64,
     /// Whether the last read of a record failed.
@@ -47,7 +43,6 @@ impl Schedule {
         Self {
             rechecker: Rechecker::new(if settings.restore { settings.rechecks_per_s } else { 0 }),
             trimmer: Trimmer::new(settings.ended_quota_bytes()),
-            making_way: MakingWay::new(settings),
             startup_index: None,
             missed_wakeups: 0,
             is_read_failing: false,
@@ -86,7 +81,6 @@ impl Schedule {
             self.startup_index =
                 self.startup_index.take().and_then(|walk| walk.advance(&mut reconciler.records));
             work += bury(WORK_PER_SLICE.saturating_sub(work), reconciler, cx);
-            self.making_way.run_slice(reconciler, cx);
             reconciler.records.sweep_shared(now);
         }
         self.trimmer.run_slice(reconciler, cx.clock);
@@ -143,10 +137,7 @@ impl Schedule {
             let reconciles_at =
                 work_queue.poll_timeout(reconciler.can_check()).min(ladders.poll_timeout());
             let rechecks_at = self.rechecker.poll_timeout(may_miss).max(cache.rotate_at());
-            reconciles_at
-                .min(rechecks_at)
-                .min(self.trimmer.poll_timeout(catalog))
-                .min(self.making_way.poll_timeout(catalog))
+            reconciles_at.min(rechecks_at).min(self.trimmer.poll_timeout(catalog))
         }
     }
 
