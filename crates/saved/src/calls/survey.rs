@@ -13,6 +13,7 @@ use crate::disk::format::Body;
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Submitter};
+use crate::records::Records;
 use crate::remainder::Survivors;
 use crate::supersede::{beats_a_member, margin_sat, supersedes};
 
@@ -153,10 +154,35 @@ impl Survey {
                 (Some(true), true) => self.spares.push(slot),
                 (Some(ends), false) => {
                     self.ends.extend(ends.then_some(slot));
+                    if ends && entry.is_open() {
+                        self.end_remainders((slot, &rival), record, is_later, records)?;
+                    }
                     let rung = entry.logged_rung;
                     let falls_short = !ends || rung > 0 && outbids(rung) == Some(false);
                     self.pays_too_little |= entry.is_open() && falls_short;
                 }
+            }
+        }
+        self.ends.sort_unstable();
+        self.ends.dedup();
+        Ok(())
+    }
+
+    /// An open record has remainders if a conflict of it was undone. What `bump` ends of it must not go on in those.
+    fn end_remainders(
+        &mut self,
+        (slot, whole): (RecordSlot, &Record),
+        bump: &Record,
+        is_later: &dyn Fn(&Entry) -> bool,
+        records: &Records,
+    ) -> Result<(), StorageError> {
+        for slot in records.remainders_of(slot, whole)? {
+            let entry = &records.catalog[slot];
+            if records.catalog.is_committed(entry)
+                && !is_later(entry)
+                && beats_a_member(bump, &*records.get(slot)?)
+            {
+                self.ends.push(slot);
             }
         }
         Ok(())

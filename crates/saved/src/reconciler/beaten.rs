@@ -3,28 +3,31 @@
 //! The bump ends only the record that has that transaction as a member. A child that was saved apart has it as an
 //! ancestor, and learns of the bump here. It then waits, as a [remainder](crate::remainder) does.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use ferro_chain::Tx;
 
 use crate::StorageError;
-use crate::catalog::Entry;
+use crate::catalog::{Catalog, Entry};
 use crate::chain_status::Outlook;
 use crate::context::Context;
 use crate::reconciler::{Judged, Reconciler};
-use crate::record::{Record, RecordKind};
+use crate::record::{Record, RecordKind, Timestamp};
 use crate::records::Records;
 
 impl Reconciler {
-    /// Notes in a record which of its ancestors have been [beaten](Record::beaten) since it was saved. That is
-    /// written, since the ended records that tell of it may be forgotten.
+    /// Notes in a record which of its ancestors have been [beaten](Record::beaten) since it was saved, and
+    /// not saved again. That is written, since the ended records that tell of it may be forgotten.
     pub(super) fn with_beaten(
         &mut self,
         judged: Judged,
         cx: &Context<'_>,
     ) -> Result<Judged, StorageError> {
         let (Judged { slot, record, outlook }, records) = (&judged, &mut self.records);
-        if records.catalog.stats().abandoned == 0 || !records.catalog[*slot].is_wanted() {
+        if records.catalog.stats().abandoned == 0 && record.beaten.is_empty()
+            || !records.catalog[*slot].is_wanted()
+        {
             return Ok(judged);
         }
         // A ladder that waits does not climb, so it must not wait for what only some rungs need.
@@ -36,7 +39,12 @@ impl Reconciler {
         for ancestor in record.ancestors.iter().filter(is_to_be_offered) {
             beaten.extend(is_beaten(ancestor, record, records)?.then(|| ancestor.txid()));
         }
-        if beaten.len() == record.beaten.len() {
+        for tx in Vec::from_iter(beaten.iter().filter_map(|txid| record.find(txid))) {
+            if is_saved_again(tx, record, records)? {
+                beaten.retain(|txid| *txid != tx.txid());
+            }
+        }
+        if *beaten == *record.beaten {
             return Ok(judged);
         }
         let record = Arc::new(Record { beaten: beaten.into(), ..Record::clone(record) });
@@ -52,14 +60,8 @@ impl Reconciler {
 /// a member is superseded.
 fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, StorageError> {
     let catalog = &records.catalog;
-    let counts = |entry: &Entry| {
-        entry.submitter == descendant.submitter
-            && entry.kind != RecordKind::Abandonment
-            && catalog.is_committed(entry)
-    };
-    let mut rivals =
-        catalog.double_spenders(tx.txid(), tx.outpoints()).into_iter().map(|slot| &catalog[slot]);
-    if !rivals.any(|rival| counts(rival) && rival.timestamp > descendant.timestamp) {
+    let counts = |entry: &Entry| counts_for(descendant, entry, catalog);
+    if last_rival(tx, descendant, catalog) <= Some(descendant.timestamp) {
         return Ok(false);
     }
     let superseded = records.named(tx.txid(), |entry| counts(entry) && entry.is_superseded).next();
@@ -67,4 +69,33 @@ fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, St
     let carries_on =
         |entry: &Entry| counts(entry) && !entry.is_superseded && entry.timestamp >= ended.timestamp;
     Ok(records.named(tx.txid(), carries_on).next().transpose()?.is_none())
+}
+
+/// Whether a wanted record has `tx` as a member, from a call that came after every call that double-spent it.
+fn is_saved_again(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, StorageError> {
+    let catalog = &records.catalog;
+    let last_rival = LazyCell::new(|| last_rival(tx, descendant, catalog));
+    let is_new = |entry: &Entry| {
+        entry.is_wanted()
+            && !entry.is_remainder
+            && counts_for(descendant, entry, catalog)
+            && Some(entry.timestamp) > *last_rival
+    };
+    let holder = records.named(tx.txid(), is_new).next().transpose()?;
+    // A ladder may never show a rung.
+    Ok(holder.is_some_and(|(_, holder)| holder.members.iter().any(|own| own.txid() == tx.txid())))
+}
+
+/// When the latest call was made that double-spent `tx`.
+fn last_rival(tx: &Tx, descendant: &Record, catalog: &Catalog) -> Option<Timestamp> {
+    let rivals =
+        catalog.double_spenders(tx.txid(), tx.outpoints()).into_iter().map(|slot| &catalog[slot]);
+    rivals.filter(|rival| counts_for(descendant, rival, catalog)).map(|rival| rival.timestamp).max()
+}
+
+/// Whether another record has a say in which ancestors of `descendant` are beaten.
+fn counts_for(descendant: &Record, other: &Entry, catalog: &Catalog) -> bool {
+    other.submitter == descendant.submitter
+        && other.kind != RecordKind::Abandonment
+        && catalog.is_committed(other)
 }

@@ -193,3 +193,43 @@ fn strangers_fill_only_their_own_quota() {
     assert_eq!(rig.saved.stats().open_bytes, 0);
     rig.submit(&[&payment(50, 500)]).unwrap();
 }
+
+#[test]
+fn a_parent_that_is_saved_again_is_beaten_no_more() {
+    for repeats_child in [true, false] {
+        let mut rig = Rig::new(Limits::default());
+        let [parent, bump] = [1_000, 90_000].map(|fee_sat| spend(&[coin(0)], fee_sat).build());
+        let child = spend(&[Utxo::of(&parent, 0)], 20_000).build();
+        rig.submit(&[&parent, &child]).unwrap();
+        rig.submit(&[&bump]).unwrap();
+        rig.answer(Request::Abandon(bump.txid()));
+        rig.restart_and_settle();
+        assert!(!rig.pool.contains(&parent.txid()));
+        rig.submit(&[&parent]).unwrap();
+        if repeats_child {
+            rig.submit(&[&child]).unwrap();
+        }
+        rig.restart();
+        assert!(rig.relay(&[&spend(&[coin(0)], 3_000).build()]));
+        rig.settle();
+        assert_eq!(rig.state(&child), Some(Pooled), "it pays for its parent");
+    }
+}
+
+#[test]
+fn a_bump_ends_the_remainder_of_an_undone_conflict() {
+    let [parent, old, claim] = family();
+    for new_parent in [spend(&[coin(0)], 9_000).anchor().build(), parent.clone()] {
+        let mut rig = Rig::new(Limits::default());
+        rig.submit(&[&parent, &old, &claim]).unwrap();
+        rig.mine(&[&spend(&[coin(1)], 0).build()]);
+        rig.reorganize(1, &[vec![], vec![]]);
+        rig.settle();
+        let bump = child(&new_parent, 20_000);
+        rig.submit(&[&new_parent, &bump]).unwrap();
+        rig.answer(Request::Abandon(bump.txid()));
+        rig.restart_and_settle();
+        let is_unbeaten = new_parent == parent;
+        assert_eq!([&parent, &claim].map(|tx| rig.pool.contains(&tx.txid())), [is_unbeaten; 2]);
+    }
+}
