@@ -32,6 +32,11 @@ impl PoolLog {
         Self { changes: VecDeque::new(), cursor: seed >> 1, lease: Cell::new(0) }
     }
 
+    /// Whether changes are being kept.
+    pub(crate) fn has_reader(&self) -> bool {
+        self.lease.get() > 0
+    }
+
     /// `is_there` is asked only if the change is kept.
     pub(crate) fn record(&mut self, txid: Txid, is_there: impl FnOnce() -> bool) {
         self.cursor += 1;

@@ -68,7 +68,7 @@ impl Reconciler {
         if let Some(record) = record.filter(|_| self.records.catalog[slot].is_in_doubt) {
             self.wake_holders(record, Entry::is_conflicted);
         }
-        record.inspect(|record| self.note_outside(slot, record));
+        record.inspect(|record| self.note_forgotten(slot, record));
         self.log_requests.buried.remove(&self.records.catalog[slot].serial);
         self.work_queue.remove(self.records.catalog.rank(slot));
         self.work_queue.unmark_bulky(slot, &self.records.catalog);

@@ -51,10 +51,19 @@ impl Node {
             }
             Change::Removed { tx, .. } => self.log_whether_kept_out(tx.txid()),
         }
+        if self.pool_log.has_reader() {
+            let (Change::Added { tx, .. } | Change::Removed { tx, .. }) = change;
+            self.log_unpooled(self.saved.stirred_by(tx));
+        }
     }
 
     pub(super) fn log_kept_out(&mut self) {
-        for txid in self.saved.take_stirred() {
+        let stirred = self.saved.take_stirred(self.pool_log.has_reader());
+        self.log_unpooled(stirred);
+    }
+
+    fn log_unpooled(&mut self, txids: impl IntoIterator<Item = Txid>) {
+        for txid in txids {
             if !self.pool.contains(&txid) {
                 self.log_whether_kept_out(txid);
             }
@@ -63,7 +72,7 @@ impl Node {
 
     /// One that cannot be read counts as there, so that the reader asks about it.
     fn log_whether_kept_out(&mut self, txid: Txid) {
-        let family = || self.saved.kept_out(txid, &self.pool, &self.chain);
-        self.pool_log.record(txid, || !family().is_ok_and(|family| family.is_empty()));
+        let shown = || self.saved.shown_outside(txid, &self.pool, &self.chain);
+        self.pool_log.record(txid, || !matches!(shown(), Ok(None)));
     }
 }

@@ -58,7 +58,7 @@ impl Node {
 
     /// A saved transaction that only this pool's floor or cap keeps out of it.
     pub fn saved_tx_kept_out(&self, txid: Txid) -> Result<Option<Tx>, StorageError> {
-        Ok(self.saved.kept_out(txid, &self.pool, &self.chain)?.into_iter().next())
+        self.saved.shown_outside(txid, &self.pool, &self.chain)
     }
 
     /// Asks for the writes that should not be lost at a stop. No input may follow.

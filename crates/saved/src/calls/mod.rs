@@ -51,6 +51,7 @@ use line::{CallQueue, Footprint, Halt, Ticket};
 use member::Member;
 use pairing::{Paired, Pairing};
 use quota::{Quota, Writing};
+pub(super) use relations::readable;
 use request::{AbandonError, LadderVerdict, Request, Sequence, Test};
 use stop::Stop;
 

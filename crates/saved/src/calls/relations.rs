@@ -76,7 +76,7 @@ pub(super) fn live_rivals(record: &Record, catalog: &Catalog) -> BTreeSet<Record
 }
 
 /// As many of these records as one call may read: the open ones, and then the others, latest first.
-pub(super) fn readable(slots: BTreeSet<RecordSlot>, catalog: &Catalog) -> Vec<RecordSlot> {
+pub(crate) fn readable(slots: BTreeSet<RecordSlot>, catalog: &Catalog) -> Vec<RecordSlot> {
     let (mut slots, mut bytes) = (Vec::from_iter(slots), 0);
     slots.sort_by_key(|slot| Reverse((catalog[*slot].is_open(), catalog[*slot].timestamp)));
     slots.truncate(MAX_READ_RECORDS);

@@ -14,6 +14,7 @@ mod ladders;
 mod late_calls;
 mod members;
 mod old_format;
+mod outside;
 mod refills;
 mod remainders;
 mod salvage;

@@ -2,11 +2,17 @@
 //!
 //! A wallet that cannot see its own payment takes the coins for unspent. So what only the floor or the
 //! cap [keeps out](Saved::kept_out), or has yet to be offered after a start, is shown as if it were pooled.
+//! As in a pool, no two that are shown spend one coin: see [`rivals`].
+
+mod rivals;
+
+use std::collections::BTreeSet;
 
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 
+use self::rivals::{Contest, contestants};
 use crate::catalog::{RecordSlot, State};
 use crate::reconciler::Reconciler;
 use crate::record::Record;
@@ -26,6 +32,21 @@ impl Reconciler {
         }
     }
 
+    /// The same for a record that is about to be forgotten, after which nothing would lead to its rivals.
+    pub(super) fn note_forgotten(&mut self, slot: RecordSlot, record: &Record) {
+        self.note_outside(slot, record);
+        if self.records.catalog[slot].is_open() {
+            let rivals = contestants(self, self.shown_txs(slot, record).cloned());
+            self.stirred.extend(rivals);
+        }
+    }
+
+    /// A transaction of some record that can be read.
+    fn saved_tx(&self, txid: Txid) -> Option<Tx> {
+        let mut holders = self.records.catalog.find(Subject::Tx(txid));
+        holders.find_map(|(slot, _)| self.records.get(slot).ok()?.find(&txid).cloned())
+    }
+
     fn shown_txs<'a>(
         &self,
         slot: RecordSlot,
@@ -36,9 +57,31 @@ impl Reconciler {
 }
 
 impl Saved {
-    /// The transactions that may have begun or ceased to be kept out, since this was last called.
-    pub fn take_stirred(&mut self) -> Vec<Txid> {
-        std::mem::take(&mut self.reconciler.stirred)
+    /// The transactions that may have come into view or left it, since this was last called. Their rivals may
+    /// have too, and take reads of the disk to find.
+    pub fn take_stirred(&mut self, with_rivals: bool) -> Vec<Txid> {
+        let mut stirred = std::mem::take(&mut self.reconciler.stirred);
+        if with_rivals {
+            let txids = BTreeSet::from_iter(stirred.iter().copied());
+            let txs = txids.into_iter().filter_map(|txid| self.reconciler.saved_tx(txid));
+            stirred.extend(contestants(&self.reconciler, txs));
+        }
+        stirred
+    }
+
+    /// The saved transactions that may come into view or leave it, as `tx` leaves the pool or enters it.
+    pub fn stirred_by(&self, tx: &Tx) -> BTreeSet<Txid> {
+        contestants(&self.reconciler, std::iter::once(tx).cloned())
+    }
+
+    /// A transaction that is kept out, unless a rival is shown in its place or in an ancestor's.
+    pub fn shown_outside(
+        &self,
+        txid: Txid,
+        pool: &Pool,
+        chain: &dyn ChainView,
+    ) -> Result<Option<Tx>, StorageError> {
+        Contest::new(&self.reconciler, pool, chain).shown(txid)
     }
 
     /// Whether some that are outside the pool may not have been judged by the newest blocks yet.
@@ -53,16 +96,12 @@ impl Saved {
         pool: &Pool,
         chain: &dyn ChainView,
     ) -> Result<Option<Tx>, StorageError> {
-        let records = &self.reconciler.records;
-        for (slot, entry) in records.catalog.find(Subject::Coin(coin)) {
-            if entry.is_open() && may_be_outside(entry.state) {
-                let record = records.get(slot)?;
-                let mut txs = self.reconciler.shown_txs(slot, &record);
-                if let Some(tx) = txs.find(|tx| tx.outpoints().any(|spent| spent == coin))
-                    && !self.kept_out(tx.txid(), pool, chain)?.is_empty()
-                {
-                    return Ok(Some(tx.clone()));
-                }
+        let mut contest = Contest::new(&self.reconciler, pool, chain);
+        for slot in rivals::best_spenders(&self.reconciler, coin) {
+            if let Some(txid) = contest.spender_in(slot, coin)?
+                && let Some(tx) = self.shown_outside(txid, pool, chain)?
+            {
+                return Ok(Some(tx));
             }
         }
         Ok(None)
@@ -87,7 +126,7 @@ impl Saved {
             }
             reads += 1;
             for tx in self.reconciler.shown_txs(slot, &*records.get(slot)?) {
-                txids.extend(self.kept_out(tx.txid(), pool, chain)?.first().map(Tx::txid));
+                txids.extend(self.shown_outside(tx.txid(), pool, chain)?.map(|tx| tx.txid()));
             }
         }
         Ok((end < records.catalog.slot_count()).then_some(end))

@@ -1,0 +1,165 @@
+//! Which of the transactions that spend one coin is shown.
+//!
+//! A pooled one always is. Among those that are kept out, it is the one whose record pays the best feerate, as a
+//! replacement must. One that is not shown itself hides no other.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
+
+use ferro_chain::{ChainView, OutPoint, Tx, Txid};
+use ferro_pool::Pool;
+use ferro_pool::blockers::Subject;
+
+use super::may_be_outside;
+use crate::StorageError;
+use crate::calls::readable;
+use crate::catalog::RecordSlot;
+use crate::reconciler::Reconciler;
+use crate::record::RecordKind;
+use crate::status::kept_out;
+
+/// One question judges at most this many rivals. A transaction that has more above it is not shown.
+const MAX_RIVALS: usize = 16;
+/// The rivals of rivals are followed until this many records have been read.
+const MAX_FOLLOWED: usize = 256;
+
+/// One question about what is shown.
+pub(super) struct Contest<'a> {
+    reconciler: &'a Reconciler,
+    pool: &'a Pool,
+    chain: &'a dyn ChainView,
+    judged_count: usize,
+    hidden: BTreeSet<Txid>,
+    /// What spends each coin, in the records that have been read. Rivals may share thousands.
+    spends: BTreeMap<RecordSlot, BTreeMap<OutPoint, Txid>>,
+}
+
+impl<'a> Contest<'a> {
+    pub(super) fn new(
+        reconciler: &'a Reconciler,
+        pool: &'a Pool,
+        chain: &'a dyn ChainView,
+    ) -> Self {
+        Self {
+            reconciler,
+            pool,
+            chain,
+            judged_count: 0,
+            hidden: BTreeSet::new(),
+            spends: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn shown(&mut self, txid: Txid) -> Result<Option<Tx>, StorageError> {
+        let mut family = kept_out(self.reconciler, txid, self.pool, self.chain)?;
+        let own = family.first().cloned();
+        // The family has siblings too, whose rivals do not matter.
+        let mut needed = BTreeSet::from([txid]);
+        while let Some(at) = family.iter().position(|tx| needed.contains(&tx.txid())) {
+            let tx = family.swap_remove(at);
+            if !self.pool.contains(&tx.txid()) && self.loses_a_coin(&tx)? {
+                return Ok(None);
+            }
+            needed.extend(tx.outpoints().map(|coin| coin.txid));
+        }
+        Ok(own)
+    }
+
+    /// What spends `coin` in the rung that a record is on, or among its ancestors.
+    pub(super) fn spender_in(
+        &mut self,
+        slot: RecordSlot,
+        coin: OutPoint,
+    ) -> Result<Option<Txid>, StorageError> {
+        if let btree_map::Entry::Vacant(place) = self.spends.entry(slot) {
+            let record = self.reconciler.records.get(slot)?;
+            let txs = self.reconciler.shown_txs(slot, &record);
+            place.insert(txs.flat_map(|tx| tx.outpoints().map(|coin| (coin, tx.txid()))).collect());
+        }
+        Ok(self.spends[&slot].get(&coin).copied())
+    }
+
+    fn loses_a_coin(&mut self, tx: &Tx) -> Result<bool, StorageError> {
+        if tx.outpoints().any(|coin| self.pool.spender(&coin).is_some()) {
+            return Ok(true);
+        }
+        let catalog = &self.reconciler.records.catalog;
+        let holders =
+            BTreeSet::from_iter(catalog.find(Subject::Tx(tx.txid())).map(|(slot, _)| slot));
+        for coin in tx.outpoints() {
+            let spenders = best_spenders(self.reconciler, coin);
+            for slot in &spenders {
+                // A ladder can have this transaction, and show another rung.
+                let is_plain = spenders.len() == 1 || catalog[*slot].kind != RecordKind::Ladder;
+                if is_plain && holders.contains(slot) {
+                    break;
+                }
+                match self.spender_in(*slot, coin)? {
+                    Some(txid) if txid == tx.txid() => break,
+                    _ if spenders.get(MAX_RIVALS) == Some(slot) => return Ok(true),
+                    Some(rival) if self.may_be_shown(rival)? => return Ok(true),
+                    _ => {}
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn may_be_shown(&mut self, rival: Txid) -> Result<bool, StorageError> {
+        if self.hidden.contains(&rival) {
+            return Ok(false);
+        }
+        self.judged_count += 1;
+        // The count can also run out while the rival is judged, and then its being hidden proves nothing.
+        let is_hidden = self.judged_count <= MAX_RIVALS
+            && self.shown(rival)?.is_none()
+            && self.judged_count <= MAX_RIVALS;
+        self.hidden.extend(is_hidden.then_some(rival));
+        Ok(!is_hidden)
+    }
+}
+
+/// The first few open records that may spend `coin`, best first.
+pub(super) fn best_spenders(reconciler: &Reconciler, coin: OutPoint) -> Vec<RecordSlot> {
+    let open =
+        reconciler.records.catalog.find(Subject::Coin(coin)).filter(|(_, entry)| entry.is_open());
+    let ranked = BTreeSet::from_iter(
+        open.map(|(slot, entry)| (Reverse((entry.priority, entry.recency())), slot)),
+    );
+    ranked.into_iter().take(MAX_RIVALS + 1).map(|(_, slot)| slot).collect()
+}
+
+/// The transactions of the records outside the pool that contest a coin of `txs`, or a coin of those in turn.
+pub(super) fn contestants(
+    reconciler: &Reconciler,
+    mut txs: impl Iterator<Item = Tx>,
+) -> BTreeSet<Txid> {
+    let (catalog, mut found) = (&reconciler.records.catalog, BTreeSet::new());
+    if catalog.stats().waiting + catalog.stats().unjudged == 0 {
+        return found;
+    }
+    let (mut contested, mut read, mut further) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    while let Some(tx) = txs.next().or_else(|| further.pop()) {
+        for coin in tx.outpoints() {
+            if contested.contains(&coin)
+                || catalog.double_spenders(tx.txid(), [coin].into_iter()).is_empty()
+            {
+                continue;
+            }
+            contested.insert(coin);
+            let outside = catalog
+                .find(Subject::Coin(coin))
+                .filter(|(_, entry)| entry.is_open() && may_be_outside(entry.state));
+            for slot in readable(outside.map(|(slot, _)| slot).collect(), catalog) {
+                if read.insert(slot)
+                    && let Ok(record) = reconciler.records.get(slot)
+                {
+                    let new =
+                        reconciler.shown_txs(slot, &record).filter(|tx| found.insert(tx.txid()));
+                    further.extend(new.filter(|_| read.len() <= MAX_FOLLOWED).cloned());
+                }
+            }
+        }
+    }
+    found
+}

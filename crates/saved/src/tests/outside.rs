@@ -1,0 +1,75 @@
+//! Readers are never shown two transactions that spend one coin.
+
+use super::*;
+
+/// A pool that has room only for what pays more than 1,000 sat/vB.
+fn full_relay() -> Rig {
+    let mut rig = Rig::new(Limits { max_vbytes: 1_000, ..Limits::default() });
+    assert!(rig.relay(&[&spend(&[coin(9)], 900_000).pad(850).build()]));
+    rig.going_price = Some(FeeRate::new(10, 1));
+    rig
+}
+
+/// An index, which asks only about the transactions that it is told of.
+#[derive(Default)]
+struct Reader(BTreeMap<Txid, bool>);
+
+impl Reader {
+    /// `moved` have entered the pool or left it.
+    fn assert_sees(&mut self, rig: &mut Rig, moved: &[&Tx], expected: &[&Tx]) {
+        let Rig { saved, pool, chain, .. } = rig;
+        let stirred = Vec::from_iter(moved.iter().flat_map(|tx| saved.stirred_by(tx)));
+        for txid in saved.take_stirred(true).into_iter().chain(stirred) {
+            self.0.insert(txid, saved.shown_outside(txid, pool, chain).unwrap().is_some());
+        }
+        let mut listed = Vec::new();
+        assert_eq!(saved.list_kept_out(0, &mut listed, (pool, chain)).unwrap(), None);
+        let told = self.0.iter().filter(|(_, is_there)| **is_there).map(|(txid, _)| *txid);
+        let txids = std::collections::BTreeSet::from_iter(expected.iter().map(|tx| tx.txid()));
+        assert_eq!(txids, listed.into_iter().collect());
+        assert_eq!(txids, told.collect());
+        for tx in expected {
+            for coin in tx.outpoints() {
+                assert_eq!(saved.kept_out_spender(coin, pool, chain).unwrap().as_ref(), Some(*tx));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_rival_hides_a_waiting_family_for_as_long_as_it_is_shown_itself() {
+    for is_pooled in [true, false] {
+        let (mut rig, mut reader) = (full_relay(), Reader::default());
+        let payment = spend(&[coin(0)], 2_000).build();
+        let child = spend(&[Utxo::of(&payment, 0)], 2_000).build();
+        [&payment, &child].into_iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+        reader.assert_sees(&mut rig, &[], &[&payment, &child]);
+
+        let bump = |fee_sat| spend(&[coin(0), coin(1)], fee_sat).build();
+        if is_pooled {
+            assert!(rig.relay(&[&bump(400_000)]));
+            reader.assert_sees(&mut rig, &[&bump(400_000)], &[]);
+        } else {
+            rig.submit_as_stranger(&[&bump(9_000)]).unwrap();
+            reader.assert_sees(&mut rig, &[], &[&bump(9_000)]);
+        }
+
+        let (cycler, pooled) = (spend(&[coin(1)], 800_000).build(), bump(400_000));
+        assert!(rig.relay(&[&cycler]));
+        rig.settle();
+        assert!(!rig.pool.contains(&payment.txid()));
+        let moved = Vec::from_iter([&cycler].into_iter().chain(is_pooled.then_some(&pooled)));
+        reader.assert_sees(&mut rig, &moved, &[&payment, &child]);
+    }
+}
+
+#[test]
+fn only_the_last_of_many_waiting_bumps_is_shown() {
+    let (mut rig, mut reader) = (full_relay(), Reader::default());
+    let parent = spend(&[coin(0)], 2_000).build();
+    for nth in 10..30 {
+        let bump = spend(&[Utxo::of(&parent, 0), coin(nth)], 500 * u64::from(nth)).build();
+        rig.submit(&[&parent, &bump]).unwrap();
+        reader.assert_sees(&mut rig, &[], &[&parent, &bump]);
+    }
+}
