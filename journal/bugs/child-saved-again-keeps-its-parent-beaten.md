@@ -1,20 +1,24 @@
 # child-saved-again-keeps-its-parent-beaten
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer, broken promise
 - **Found by:** the independent test of groups under faults
 - **Cases:** `child_that_is_saved_again_pays_for_a_parent_that_is_saved_again`
-- **Tests:** none
+- **Tests:** `a_parent_that_is_saved_again_is_beaten_no_more`
 
-## Known issue
-
-If you replace a parent, abandon the replacement, and submit the parent and its child again in two calls, the child cannot pay for that parent once it has left the pool.
-
-## Conditions
+## How it showed
 
 Both calls succeed, and come after the bump has ended. The parent then falls under the pool's least feerate. The child pays 100 sat/vB, and `testmempoolaccept` allows the two, but neither is pooled. The child is `waiting`, with "a later package has replaced its ancestor". Without the earlier bump, both come back.
 
 ## Cause
 
-The bump leaves the child as a remainder that lists its parent as `beaten`. The child's new call is a repeat of that remainder, and `keep_ancestors` in `crates/saved/src/calls/draft.rs` copies the list to it. Nothing takes a transaction off that list when a later call saves it again. So `withholding` in `crates/saved/src/chain_status.rs` never offers the two together.
+The bump left the child as a remainder that listed its parent as `beaten`, and a repeat copied that list. Nothing took a transaction off it when a later call saved it again.
+
+## Fix
+
+Each reconciliation takes an ancestor off the list if a wanted record has it as a member, from a call that came after every call that double-spent it (`crates/saved/src/reconciler/beaten.rs`). The child need not be submitted again. A stranger's call does not lift a wallet's mark.
+
+## Cost
+
+A look into the catalog for each beaten ancestor, at each reconciliation. It was not measured.

@@ -1,17 +1,13 @@
 # replaced-waiting-payment-stays-in-view
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** wrong answer, security
 - **Found by:** the independent test of the fixes to armed and saved records
 - **Cases:** `a_pooled_rival_takes_a_waiting_payment_out_of_view`, `a_waiting_rival_takes_a_waiting_payment_out_of_view`
-- **Tests:** none
+- **Tests:** `a_rival_hides_a_waiting_family_for_as_long_as_it_is_shown_itself`, `only_the_last_of_many_waiting_bumps_is_shown`
 
-## Known issue
-
-At a relay whose pool is full, Electrum histories and `gettxout` can show both a payment and its replacement.
-
-## Conditions
+## How it showed
 
 A payment is acknowledged as `waiting`. A rival replaces it at the builder without ending its record, because it adds a coin or comes from another node. The payee's history then has both, and `gettxout` has the outputs of both. If the rival waits too, `gettxspendingprevout` names the replaced payment.
 
@@ -19,8 +15,16 @@ So a wallet that bumps counts its change twice, and a stranger can show a payee 
 
 ## Cause
 
-`kept_out` (`crates/saved/src/status.rs`) looks for a pooled rival only if the record is neither under the floor nor unjudged. A rival's arrival does not have a record under the floor judged again. Nothing looks for a rival that is itself kept out, and `kept_out_spender` (`outside.rs`) gives the first that it finds.
+The view looked for a pooled rival only if the record was neither under the floor nor unjudged. It never looked for a rival that was itself kept out, and a rival's arrival told an index nothing about the payment.
 
-## Cure
+## Fix
 
-Hide whatever has a pooled rival. Of two rivals that are kept out, show only the one that would replace the other. When a transaction enters the pool or is saved, judge the kept-out records that spend its coins again, so that `getpoolchanges` tells the index. This was not tried.
+No two transactions that are shown spend one coin. A pooled one always wins. Among those that are kept out, the record with the better feerate wins, and then the later. A loser's descendants are hidden with it, and one that is hidden hides no other. Every reader asks `crates/saved/src/outside/rivals.rs`, which works that out afresh.
+
+When a transaction enters or leaves the pool, or a waiting record changes, `getpoolchanges` also names its saved rivals and theirs. So a payment comes back into a history once its rival has gone.
+
+## Cost
+
+Not measured. While an index follows the node and some record waits, each change of the pool looks its coins up in the catalog, and reads the records that contest them.
+
+The view errs toward hiding. A transaction with more than 16 better records above it is hidden even if they all are. A waiting bump of a payment that is still in this pool is hidden until one of them moves, as in 5c6418f6. A ladder ranks by its dearest rung.

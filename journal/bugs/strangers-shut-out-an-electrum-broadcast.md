@@ -5,7 +5,7 @@
 - **Kind:** security
 - **Found by:** the independent review of what the documents admit
 - **Cases:** `strangers_shut_out_an_electrum_broadcast`
-- **Tests:** `strangers_settled_records_shut_out_no_broadcast_and_take_bounded_room`, `strangers_fill_only_their_own_quota`
+- **Tests:** `strangers_settled_records_shut_out_no_broadcast_and_all_reopen`, `blocks_do_not_multiply_the_bytes_that_no_fee_pays_for`, `cheap_bumps_do_not_multiply_a_large_parent`, `strangers_fill_only_their_own_quota`
 
 ## How it showed
 
@@ -17,10 +17,20 @@ The strangers' quota counted their records in every state, and a settled record 
 
 ## Fix
 
-The quota counts only open records, as the wallets' does. Settled and ended ones have twice as much room beside it. Beyond that, those end early whose size times their depth is greatest. In a group the leader picks them, and the log ends them.
+The quota counts only open records, as the wallets' does. Settled and ended ones stay for their whole term, count toward no quota, and refuse nothing.
 
-Two other ways were considered and not built. Leaving settled records without a bound lets a stranger fill the wallets' disk, since one small transaction conflicts many large ones. Ending the oldest first lets a few blocks of large junk push out a justice that has just confirmed.
+Fees bound them instead. A sat pays for four bytes of a record, if it is beyond the fees of what that replaces. Within `saved.keep_blocks`, strangers may add one quota of bytes that are not paid for, and their bumps as much again.
+
+A first fix ended settled records early once they took twice the quota. That bounded the disk tightly, but a reorganization did not reopen such a record, and nothing saved may be dropped to make room. It was taken out.
 
 ## Cost
 
-Strangers' records may take about three times `saved.stranger_quota_bytes`, where they took a quarter more than it. A record that has made way is not reopened by a reorganization, although the pools still take its confirmed transactions back.
+Disk, by reasoning. Strangers' records took at most 1.25 times `saved.stranger_quota_bytes`. Their open ones still do, and beside those there are now:
+
+| Bytes | Bound |
+|---|---|
+| That no fee pays for | Twice the quota, and what was open a term ago. The count is in memory, so a restart or a new leader begins it again. |
+| Of confirmed records | Four for each sat that they have paid |
+| Of conflicted records | Four for each sat that they offered |
+
+The last two have no bound but the open quota for each block, which is 180 GiB in 144 blocks with the defaults. That takes about 480 coins in fees. A conflicted record's fee is risked and not collected, so a stranger who can reliably get a cheap conflict into a block pays only for that conflict. This was not tried.

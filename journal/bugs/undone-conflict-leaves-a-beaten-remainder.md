@@ -1,17 +1,13 @@
 # undone-conflict-leaves-a-beaten-remainder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of groups under faults
 - **Cases:** `bump_ends_the_remainder_of_an_undone_conflict`
-- **Tests:** none
+- **Tests:** `a_bump_ends_the_remainder_of_an_undone_conflict`
 
-## Known issue
-
-If a reorganization undoes a conflict of a package's child, a later bump of that package does not stop the node from offering the old parent.
-
-## Conditions
+## How it showed
 
 Save a parent and a child with a fee coin. A block spends the fee coin, and is undone. Bump both, with the same coins, which supersedes the record. Abandon the bump, and restart every node. The old parent goes to the builder again, although "a beaten transaction is never offered again". It does not without the undone block.
 
@@ -19,4 +15,12 @@ By reading, in a group it is enough that one member saw the losing block. A bump
 
 ## Cause
 
-`save_survivors` in `crates/saved/src/survivors.rs` saves the parent as a remainder. `revive` in `crates/saved/src/reconciler/mod.rs` reopens the whole record and leaves that remainder beside it. The bump also spends the fee coin, which the remainder does not, so `margin_sat` in `crates/saved/src/supersede.rs` ends only the whole record. Only an abandonment looks for a record's remainders (`remainders_of` in `crates/saved/src/calls/relations.rs`).
+The conflict saved the parent as a remainder. The reorganization reopened the whole record, and left that remainder beside it. The bump also spent the fee coin, which the remainder did not, so it ended only the whole record.
+
+## Fix
+
+A bump that supersedes an open record also ends each remainder of it in which it beats a transaction (`end_remainders` in `crates/saved/src/calls/survey.rs`). Their other members go on as usual.
+
+## Cost
+
+One more look into the catalog for each member of a superseded record, which was not measured. A parent that the bump does not beat stays saved in its remainder, and outlasts the bump's abandonment.
