@@ -110,10 +110,11 @@ impl<'a> Contest<'a> {
             return Ok(false);
         }
         self.judged_count += 1;
+        if self.judged_count > MAX_RIVALS {
+            return Ok(true);
+        }
         // The count can also run out while the rival is judged, and then its being hidden proves nothing.
-        let is_hidden = self.judged_count <= MAX_RIVALS
-            && self.shown(rival)?.is_none()
-            && self.judged_count <= MAX_RIVALS;
+        let is_hidden = self.shown(rival)?.is_none() && self.judged_count <= MAX_RIVALS;
         self.hidden.extend(is_hidden.then_some(rival));
         Ok(!is_hidden)
     }
