@@ -21,11 +21,12 @@ const GROUP_FLAGS: &str = "faults --gateway --nodes 4 --builders 1 --group 3 --c
 
 /// The history of a run, whether it passed, and what it printed.
 fn run(flags: &str) -> (Vec<Entry>, bool, String) {
-    let (dir, mut command) = (tempfile::tempdir().unwrap(), Command::new(FERRO));
+    let (mut dir, mut command) = (tempfile::tempdir().unwrap(), Command::new(FERRO));
     command.args(flags.split(' ')).arg(dir.path()).args(["--expect", EXPECTED]);
     let output = command.output().unwrap();
+    dir.disable_cleanup(!output.status.success());
     let printed = [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
-    let printed = format!("ferro {flags} DIR\n{}", printed.concat());
+    let printed = format!("ferro {flags} {}\n{}", dir.path().display(), printed.concat());
     let text = std::fs::read_to_string(dir.path().join("gateway.jsonl")).expect(&printed);
     let history = text.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     (history, output.status.success(), printed)

@@ -332,8 +332,10 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     };
     let mut survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
     // Two calls in doubt may take effect in either order, and the dearer is most likely the other's bump.
+    // Only its proposer knows that one is in doubt, and a former leader must rule as its successor does.
+    let is_leader = cx.log.as_ref().is_some_and(|log| log.may_judge());
     let is_in_doubt = |slot: &mut RecordSlot| {
-        !reconciler.log_requests.may_be_acknowledged(&records.catalog[*slot])
+        is_leader && !reconciler.log_requests.may_be_acknowledged(&records.catalog[*slot])
     };
     survey.ends.extend(survey.spares.extract_if(.., is_in_doubt));
     let is_late = Lateness::of(record, &survey, records)?.is_some();
