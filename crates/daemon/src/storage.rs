@@ -230,6 +230,10 @@ impl SavedReader for Records {
     fn is_damaged(&self) -> bool {
         self.reader.is_damaged()
     }
+
+    fn is_full(&self) -> bool {
+        self.reader.is_full()
+    }
 }
 
 fn storage_error(error: SavedError) -> StorageError {

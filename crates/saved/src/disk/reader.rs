@@ -40,6 +40,11 @@ pub trait SavedReader: Debug + Send + Sync {
     fn is_damaged(&self) -> bool {
         false
     }
+
+    /// Whether the disk has lacked room since a record was last saved.
+    fn is_full(&self) -> bool {
+        false
+    }
 }
 
 /// Saved records in memory, for tests and the simulator.
@@ -49,6 +54,7 @@ pub struct MemorySaved {
     spares: Mutex<BTreeMap<u64, Vec<u8>>>,
     changes: AtomicU64,
     failing_reads: Mutex<u64>,
+    is_full: Mutex<bool>,
     incomplete: Mutex<Option<Incomplete>>,
 }
 
@@ -79,6 +85,11 @@ impl MemorySaved {
     /// Makes the next so many reads of a value fail.
     pub fn fail_reads(&self, count: u64) {
         *lock(&self.failing_reads) = count;
+    }
+
+    /// Sets what [`SavedReader::is_full`] says.
+    pub fn set_full(&self, is_full: bool) {
+        *lock(&self.is_full) = is_full;
     }
 
     /// A copy of every key and value.
@@ -126,5 +137,9 @@ impl SavedReader for MemorySaved {
 
     fn incomplete(&self) -> Option<Incomplete> {
         *lock(&self.incomplete)
+    }
+
+    fn is_full(&self) -> bool {
+        *lock(&self.is_full)
     }
 }

@@ -309,6 +309,7 @@ fn commit_group(
         false => reserve.keep(log, |log| log.commit(draft)),
     };
     let result = result.map_err(|failure| failure.at(log.reader().path()));
+    log.reader().set_full(reserve.is_short());
     let lacked_room = !may_borrow && reserve.is_short();
     for write in group {
         let mut result = result.clone();

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use ferro_chain::hashing::sha256;
@@ -25,12 +25,19 @@ pub struct SavedReader {
     refusal: Arc<OnceLock<String>>,
     /// The position after the last that has failed to read. Cleaning goes on until it has passed that.
     suspect_to: Arc<AtomicU64>,
+    is_full: Arc<AtomicBool>,
 }
 
 impl SavedReader {
     pub(super) fn new(path: &Path, index: Index) -> Self {
-        let (refusal, suspect_to) = Default::default();
-        Self { path: path.into(), index: Arc::new(RwLock::new(index)), refusal, suspect_to }
+        let (refusal, suspect_to, is_full) = Default::default();
+        Self {
+            path: path.into(),
+            index: Arc::new(RwLock::new(index)),
+            refusal,
+            suspect_to,
+            is_full,
+        }
     }
 
     /// The record with this key.
@@ -98,6 +105,15 @@ impl SavedReader {
     /// Whether it still uses a file that has been found damaged or unreadable. The other records can be read.
     pub fn is_damaged(&self) -> bool {
         self.refusal.get().is_some() || self.has_suspect_segment()
+    }
+
+    /// Whether the disk has lacked room since a record was last saved.
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
+    }
+
+    pub(super) fn set_full(&self, is_full: bool) {
+        self.is_full.store(is_full, Relaxed);
     }
 
     pub(super) fn has_suspect_segment(&self) -> bool {
