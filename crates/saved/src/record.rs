@@ -1,5 +1,7 @@
 //! One saved package, ladder or abandonment.
 
+use std::collections::BTreeSet;
+
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_linearize::FeeRate;
@@ -52,6 +54,8 @@ pub enum Submitter {
 #[derive(Clone, Debug)]
 pub(super) struct Record {
     pub(super) timestamp: Timestamp,
+    /// If it repeats a record that was still wanted, when that was first asked for. Otherwise 0.
+    pub(super) repeats_since: Timestamp,
     /// Only one from an earlier release has this.
     pub(super) seen: Option<Seen>,
     /// In a group, the last entry of the log that its call knew of.
@@ -199,6 +203,7 @@ impl Record {
     pub(super) fn new(timestamp: Timestamp, terms: Terms, members: Box<[Tx]>) -> Self {
         Self {
             timestamp,
+            repeats_since: Timestamp(0),
             seen: None,
             after: None,
             lost_after: 0,
@@ -243,6 +248,33 @@ impl Record {
     /// When its wallet asked for it. Of two copies, the later call's counts.
     pub(super) fn called_at(&self) -> Timestamp {
         self.fuse.as_ref().map_or(self.timestamp, |fuse| fuse.armed_at)
+    }
+
+    /// The same for the first of its repeats.
+    pub(super) fn first_called_at(&self) -> Timestamp {
+        if self.repeats_since == Timestamp(0) { self.called_at() } else { self.repeats_since }
+    }
+
+    /// Whether its wallet can have meant it to end an armed record, which has `awaited` these parents.
+    ///
+    /// A repeat of an earlier call means nothing new, and a payment from the fee coin is only a rival. So a bump
+    /// must spend from each of those parents. If none is known, any coin may be the one at stake.
+    pub(super) fn may_end_armed(&self, armed: &Self, awaited: &[Txid]) -> bool {
+        if self.kind() == RecordKind::Abandonment {
+            return self.timestamp > armed.called_at();
+        }
+        let spent = BTreeSet::from_iter(self.all_txs().flat_map(Tx::outpoints));
+        let spends_from = |parent: &Txid| {
+            let mut coins = armed.submitted_txs().flat_map(Tx::outpoints);
+            coins.any(|coin| coin.txid == *parent && spent.contains(&coin))
+        };
+        let is_covered =
+            |coin: OutPoint| spent.contains(&coin) || armed.txids(0).any(|txid| txid == coin.txid);
+        let takes_stake = match awaited {
+            [] => armed.package(0).flat_map(Tx::outpoints).all(is_covered),
+            _ => awaited.iter().all(spends_from),
+        };
+        takes_stake && self.is_of_a_call() && self.first_called_at() > armed.called_at()
     }
 
     /// Whether its call may have known of a record with a lower timestamp.

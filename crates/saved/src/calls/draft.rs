@@ -110,6 +110,9 @@ impl PendingRecord {
             draft.relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog))
         {
             let old = reconciler.records.read(old)?;
+            if draft.repeated(reconciler).is_some() {
+                draft.body.record.repeats_since = old.record.first_called_at();
+            }
             keep_ancestors(&mut draft.body, &old);
             if keep_lighter(&mut draft.body.record, &old.record, cx) {
                 draft.body.record.priority = draft.body.record.priority.max(old.record.priority);

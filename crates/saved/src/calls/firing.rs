@@ -13,9 +13,10 @@ use super::apply::add;
 use super::draft::{body_of, imported_progress, settled_state};
 use super::effects::Save;
 use super::horizon::rise_above_kin;
-use super::import::{MAX_SKEW_US, take_over};
-use super::relations::{Handle, spenders};
+use super::import::{MAX_SKEW_US, slot_of_kin, take_over};
+use super::relations::Handle;
 use super::survey::Survey;
+use super::witnesses::keep_best;
 use crate::StorageError;
 use crate::ancestors::missing_from;
 use crate::catalog::{Catalog, Entry};
@@ -34,6 +35,8 @@ pub(crate) struct Fired {
     /// The package, or the ladder's parents.
     pub txs: Vec<Tx>,
     pub children: Vec<Tx>,
+    /// Other witnesses for those, from earlier armings.
+    pub twins: Vec<Tx>,
     pub fuse: Fuse,
     /// The parents that were missing when it was armed.
     pub awaited: Vec<Txid>,
@@ -145,6 +148,7 @@ impl Fired {
             return Ok(Vec::new());
         }
         record.ancestors = missing_from(&record, |txid| cx.tx_above_tip(txid)).into();
+        keep_best(&mut record, &self.twins, cx);
         shed_excess(&mut record);
         set_priorities(&mut record, cx);
         rise_above_kin(&mut record, &reconciler.records.catalog);
@@ -181,24 +185,19 @@ impl Fired {
         Ok((first_ending, left))
     }
 
-    /// A later call can end it only if that shows when the call is made. Its fee is unknown while a parent is
-    /// missing, so a bump must spend from those parents too. A payment from its fee coin is only its rival.
+    /// A bump that cannot be read is only a rival.
     fn may_be_ended_by(&self, entry: &Entry, records: &Records) -> bool {
-        let spends_from = |parent: &Txid| {
-            let coins = self.txs.iter().chain(&self.children).flat_map(Tx::outpoints);
-            (coins.filter(|coin| coin.txid == *parent))
-                .flat_map(|coin| spenders(coin, &records.catalog))
-                .any(|(_, spender)| spender.serial == entry.serial)
-        };
-        // A call that was held up on its way is stamped when it arrives.
-        let is_late = || {
-            let slot = records.catalog.slot_of(entry.serial).filter(|_| entry.index() > self.index);
-            let after = slot.and_then(|slot| records.get(slot).ok()?.after);
-            after.is_some_and(|after| after < self.index)
+        let is_bump = || {
+            let armed = self.record(self.fuse.armed_at, 0);
+            let later = records.get(slot_of_kin(entry, &armed, &records.catalog)?).ok()?;
+            // A call that was held up on its way is stamped when it arrives.
+            let is_late = records.catalog.is_of_member()
+                && entry.index() > self.index
+                && later.after.is_some_and(|after| after < self.index);
+            Some(!is_late && later.may_end_armed(&armed, &self.awaited))
         };
         entry.timestamp > self.fuse.armed_at
-            && (entry.kind == RecordKind::Abandonment
-                || self.awaited.iter().all(spends_from) && !is_late())
+            && (entry.kind == RecordKind::Abandonment || is_bump() == Some(true))
     }
 
     fn bare_body(&self) -> Body {
@@ -252,6 +251,7 @@ fn save_and_offer(
         record_state.logged_rung = reconciler.records.catalog[slot].logged_rung;
         if let Some((fuse, held)) = body.record.fuse.as_mut().zip(held) {
             fuse.is_judged = held.is_of_a_call();
+            body.record.repeats_since = held.first_called_at();
         }
     }
     let records = &mut reconciler.records;

@@ -65,11 +65,32 @@ fn survey_trusting(
     let is_later = |entry: &Entry| match &unseen {
         _ if entry.index() <= record.lost_after => false,
         Some((slot, _)) if catalog[*slot].serial == entry.serial => own.is_idle(),
-        _ => {
-            entry.is_of_group || entry.recency() >= own.recency() || is_suspect && !is_ahead(entry)
-        }
+        _ if is_suspect && !is_ahead(entry) => true,
+        _ => is_later_by_arming(entry, record, &reconciler.records)
+            .unwrap_or_else(|| entry.is_of_group || entry.recency() >= own.recency()),
     };
     Survey::of(record, &is_later, reconciler, cx)
+}
+
+/// Whether `entry` came after `import`, if one has fired and the other repeats it or may end it. The arming
+/// counts then, since a node that lacked the other call may have fired it at any time.
+fn is_later_by_arming(entry: &Entry, import: &Record, records: &Records) -> Option<bool> {
+    (entry.was_armed || import.fuse.is_some()).then_some(())?;
+    let held = records.get(slot_of_kin(entry, import, &records.catalog)?).ok()?;
+    let yields = |fired: &Record, later: &Record| match fired.is_same(later) {
+        true => fired.called_at() < later.called_at(),
+        false => later.may_end_armed(fired, &[]),
+    };
+    if entry.was_armed && yields(&held, import) {
+        return Some(false);
+    }
+    (import.fuse.is_some() && yields(import, &held)).then_some(true)
+}
+
+/// Where a record is that shares a txid or a coin with `record`.
+pub(super) fn slot_of_kin(entry: &Entry, record: &Record, catalog: &Catalog) -> Option<RecordSlot> {
+    let mut kin = record.subjects().flat_map(|subject| catalog.find(subject));
+    kin.find(|(_, other)| other.serial == entry.serial).map(|(slot, _)| slot)
 }
 
 /// The pool has no say: a client may have been told that the record is saved.

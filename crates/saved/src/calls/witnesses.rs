@@ -22,3 +22,15 @@ pub(super) fn keep_lighter(record: &mut Record, other: &Record, cx: &Context<'_>
     record.take_witnesses(&proven);
     !proven.is_empty()
 }
+
+/// Gives a record that no pool has judged each valid one of `twins`, unless its own is valid and no heavier.
+pub(super) fn keep_best(record: &mut Record, twins: &[Tx], cx: &Context<'_>) {
+    for twin in twins {
+        let relatives = Vec::from_iter(record.all_txs().cloned());
+        let is_valid = |tx| cx.pool.has_valid_witness(tx, &relatives, cx.chain);
+        let is_worse = |own| is_valid(twin) && (twin.weight() < Tx::weight(own) || !is_valid(own));
+        if record.find(&twin.txid()).is_some_and(is_worse) {
+            record.take_witnesses(std::slice::from_ref(twin));
+        }
+    }
+}

@@ -49,6 +49,7 @@ mod tag {
     pub const WHOLE: u8 = 8;
     pub const FUSE: u8 = 9;
     pub const PREMISE: u8 = 10;
+    pub const REPEATS_SINCE: u8 = 11;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -284,6 +285,8 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
     extend(tag::LOST_AFTER, *lost_after > 0, &|value| _ = value.varint(*lost_after));
     extend(tag::WHOLE, whole.is_some(), &|value| whole.iter().for_each(|id| _ = value.u64(id.0)));
+    let Timestamp(since) = record.repeats_since;
+    extend(tag::REPEATS_SINCE, since > 0, &|value| _ = value.u64(since));
     if let Some(fuse) = &record.fuse {
         extend(tag::FUSE, true, &|value| {
             let CountStart { parents, least_height, locked_height } = &fuse.start;
@@ -311,6 +314,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::REMAINDER => record.is_remainder = true,
             tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),
             tag::WHOLE => record.whole = Some(PackageId(value.u64()?)),
+            tag::REPEATS_SINCE => record.repeats_since = Timestamp(value.u64()?),
             tag::PREMISE => {
                 let coin = OutPoint::new(value.txid()?, value.u32()?);
                 record.premise = Some(Box::new(Premise { coin, spender: value.txid()? }));

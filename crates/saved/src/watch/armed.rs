@@ -9,6 +9,7 @@ use ferro_wire::{Reader, WireError};
 
 use super::codec::{Codec, codec_of_fields};
 use crate::calls::firing::Fired;
+use crate::disk::format::EncodedTxs;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
 use crate::record::{Fuse, MAX_RUNGS, Premise, Timestamp};
@@ -17,6 +18,10 @@ use crate::record::{Fuse, MAX_RUNGS, Premise, Timestamp};
 const OVERHEAD_BYTES: usize = 96;
 /// A lock that is further off than this many blocks, or seconds, is looked at again then.
 const MAX_SLEEP: [u32; 2] = [1_440, 86_400];
+/// A row keeps so many earlier witnesses of a transaction: the lightest, and of equal ones the first.
+const MAX_TWINS: usize = 3;
+/// No quota refuses a repeat, so all of them may take only this much.
+const MAX_TWINS_BYTES: usize = 128 << 10;
 
 /// What a wallet asks to have armed.
 #[derive(Clone, Debug)]
@@ -44,9 +49,11 @@ pub struct Armed {
     pub(super) height: u32,
     /// Left encoded, so that a start need not hash them.
     txs: Box<[u8]>,
+    /// Some of those as earlier armings had them. Which witness is valid may show only when it fires.
+    twins: Box<[u8]>,
 }
 
-codec_of_fields!(Armed: funding, txids, awaited, ladder, txs, height);
+codec_of_fields!(Armed: funding, txids, awaited, ladder, txs, height, twins);
 
 /// What keeps an armed record from firing, once no parent is missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +91,7 @@ impl Arming {
             ladder: self.ladder.as_ref().map(|(children, blocks)| (children.len() as u32, *blocks)),
             height: chain.tip().height,
             txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
+            twins: Box::default(),
         }))
     }
 
@@ -189,7 +197,8 @@ impl Armed {
     pub(super) fn fired(&self, arming: Arming, armed_at: Timestamp, index: u64) -> Fired {
         let (children, blocks) = arming.ladder.unwrap_or_default();
         let fuse = Fuse { armed_at, blocks, ..Fuse::default() };
-        Fired { txs: arming.txs, children, fuse, awaited: self.awaited.clone(), index }
+        let twins = decoded(&self.twins);
+        Fired { txs: arming.txs, children, twins, fuse, awaited: self.awaited.clone(), index }
     }
 
     /// That its funding goes to its missing parent, or else that it gets the first coin which it does not create.
@@ -214,15 +223,29 @@ impl Armed {
         (self.funding, self.ladder, &self.txs) == (earlier.funding, earlier.ladder, &earlier.txs)
     }
 
-    /// A repeat waits for the same parents as the arming before it, and counts from the same block.
+    /// A repeat waits for the same parents as the arming before it, counts from the same block, and keeps
+    /// its witnesses.
     pub(super) fn follow(&mut self, earlier: &Self) {
         let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
         (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
+        let mut others =
+            [&earlier.twins, &earlier.txs, &self.twins].map(|txs| decoded(txs)).concat();
+        others.sort_by_key(Tx::weight);
+        let (mut kept, mut twins) = (decoded(&self.txs), Vec::new());
+        for tx in others {
+            let has_room = kept.iter().filter(|own| own.txid() == tx.txid()).count() <= MAX_TWINS
+                && twins.len() + tx.bytes().len() <= MAX_TWINS_BYTES;
+            if has_room && !kept.contains(&tx) {
+                twins.extend_from_slice(tx.bytes());
+                kept.push(tx);
+            }
+        }
+        self.twins = twins.into();
     }
 
     pub(super) fn read_without_height(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let ((funding, txids), (awaited, (ladder, txs))) = Codec::read(reader)?;
-        Ok(Self { funding, txids, awaited, ladder, txs, height: 0 })
+        Ok(Self { funding, txids, awaited, ladder, txs, height: 0, twins: Box::default() })
     }
 
     pub(super) fn lacks_awaited_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {
@@ -230,9 +253,13 @@ impl Armed {
     }
 
     pub(super) fn disk_bytes(&self) -> u64 {
-        (OVERHEAD_BYTES + size_of_val(&*self.txids) + size_of_val(&*self.awaited) + self.txs.len())
-            as u64
+        let id_bytes = size_of_val(&*self.txids) + size_of_val(&*self.awaited);
+        (OVERHEAD_BYTES + id_bytes + self.txs.len() + self.twins.len()) as u64
     }
+}
+
+fn decoded(txs: &[u8]) -> Vec<Tx> {
+    EncodedTxs(txs.to_vec()).decode()
 }
 
 fn is_missing(txid: &Txid, pool: &Pool, chain: &dyn ChainView) -> bool {

@@ -165,7 +165,7 @@ impl<'a> PendingEntry<'a> {
     /// Adds a row, or raises the stamp of the one that it repeats. Returns false if the call is late.
     fn put(
         &mut self,
-        (Stamped(mut item, stamp), finding): (Stamped, Option<Box<Finding>>),
+        (Stamped(mut item, mut stamp), finding): (Stamped, Option<Box<Finding>>),
         after: Option<u64>,
         change: &mut WatchChange,
     ) -> Result<bool, StorageError> {
@@ -178,12 +178,16 @@ impl<'a> PendingEntry<'a> {
         tombstones.retain(|(slot, _)| !self.table.is_own(*slot));
         // A copy without a stamp is from a release before the one that has written these rows.
         let is_copy = change.source == Source::Copy;
-        let is_later = |(_, row): &(Slot, Row)| is_copy && Some(row.stamp) >= stamp;
-        if tombstones.iter().any(is_later) {
+        if is_copy && tombstones.iter().any(|(_, row)| Some(row.stamp) >= stamp) {
             if change.outcome == ImportOutcome::Known {
                 change.outcome = ImportOutcome::Superseded;
             }
             return Ok(true);
+        }
+        // It follows the records of its own backup, but must yield to the rows of any later one.
+        if is_copy && stamp.is_none() {
+            stamp = Some(self.stamp_from(Timestamp(1), &item));
+            item = copy.as_ref().map_or(item, |(_, held)| held.item.clone());
         }
         let earlier = copy.as_ref().and_then(|(_, old)| old.item.armed());
         let is_repeat =
@@ -200,11 +204,11 @@ impl<'a> PendingEntry<'a> {
             new.follow(old);
         }
         let (slot, serial) = match &copy {
-            Some(later) if is_later(later) => (later.0, later.1.serial),
+            Some((slot, held)) if is_copy && Some(held.stamp) >= stamp => (*slot, held.serial),
             _ => {
                 let kin = copy.iter().chain(&tombstones).map(|(_, row)| row.stamp);
                 let least = kin.fold(change.progress.1, Timestamp::max).next();
-                let stamp = stamp.unwrap_or_else(|| self.stamp_of_call(&item).max(least));
+                let stamp = stamp.unwrap_or_else(|| self.stamp_from(self.now, &item).max(least));
                 change.outcome = ImportOutcome::Saved;
                 self.added.insert(id);
                 self.write(item, stamp, copy)
@@ -215,10 +219,10 @@ impl<'a> PendingEntry<'a> {
     }
 
     /// An arming comes after every record that shares a txid or a coin with it.
-    fn stamp_of_call(&self, item: &Item) -> Timestamp {
-        let armed = item.armed().filter(|_| self.catalog.highest_timestamp() >= self.now);
-        let fired = armed.and_then(|armed| Some(armed.fired(armed.open().ok()?, self.now, 0)));
-        fired.map_or(self.now, |fired| fired.stamp_above_kin(self.catalog))
+    fn stamp_from(&self, earliest: Timestamp, item: &Item) -> Timestamp {
+        let armed = item.armed().filter(|_| self.catalog.highest_timestamp() >= earliest);
+        let fired = armed.and_then(|armed| Some(armed.fired(armed.open().ok()?, earliest, 0)));
+        fired.map_or(earliest, |fired| fired.stamp_above_kin(self.catalog))
     }
 
     /// Returns the row's slot and serial. A watch keeps its serial, by which cursors and findings know it.
@@ -262,6 +266,12 @@ impl<'a> PendingEntry<'a> {
             let is_earlier = stamp.is_none_or(|stamp| row.stamp <= stamp);
             is_earlier && removal.covers(&row.item) && !self.table.is_own(*slot)
         });
+        // A tombstone is as large as its watch, so it would give a full disk nothing back. A watch that returns
+        // sends nothing. A group must have it, for its other members' disks.
+        let saves_room = matches!(removal, Removal::Watch(_))
+            && !rows.is_empty()
+            && !self.catalog.is_of_member()
+            && self.store.reader().is_full();
         for (slot, row) in rows {
             if after.is_some_and(|after| after <= row.judged_at) {
                 return Ok(false);
@@ -282,7 +292,9 @@ impl<'a> PendingEntry<'a> {
             change.steps.push_front(Step::Add(tombstone, None));
             return Ok(true);
         }
-        self.put((tombstone, None), None, change)?;
+        if !saves_room {
+            self.put((tombstone, None), None, change)?;
+        }
         change.progress = Default::default();
         Ok(true)
     }

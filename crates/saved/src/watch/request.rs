@@ -88,6 +88,12 @@ impl WatchChange {
         Self::of(Source::Copy, items.into_iter().map(add))
     }
 
+    /// The same rows, as a backup of an earlier release has them.
+    #[cfg(test)]
+    pub(crate) fn into_unstamped_copy(self) -> Self {
+        Self { source: Source::Copy, ..self }
+    }
+
     /// Whether it arms a record that holds this transaction.
     pub(super) fn arms(&self, txid: Txid) -> bool {
         self.next_item().is_some_and(|item| item.holds(txid))

@@ -75,3 +75,16 @@ fn a_member_s_old_disk_is_not_handed_over_again() {
         assert_eq!(join(&mut leader), [(1, 1); 2]);
     }
 }
+
+#[test]
+fn a_full_disk_gets_the_room_of_a_watch_back_and_keeps_the_tombstone_of_a_channel() {
+    let mut rig = rig();
+    rig.guard(0);
+    let (backup, keys) = (rig.backup(), rig.disk.records().len());
+    rig.disk.set_full(true);
+    rig.change(unwatch());
+    assert_eq!(rig.disk.records().len(), keys - 1);
+    rig.change(disarm());
+    rig.restore(&backup);
+    assert_eq!(rig.rows().1, 0);
+}

@@ -3,6 +3,7 @@
 mod deadlines;
 mod endings;
 mod losses;
+mod orders;
 mod repeats;
 
 use super::calls::lone;
