@@ -1,17 +1,13 @@
 # arming-again-overwrites-the-lighter-witness
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** lost data
 - **Found by:** the independent test of the fixes to armed and saved records
 - **Cases:** `arming_again_keeps_the_lighter_witness`
-- **Tests:** none
+- **Tests:** `it_fires_with_the_lightest_valid_witness_of_its_armings`, `arming_again_keeps_the_lighter_witness`
 
-## Known issue
-
-Arming a transaction again before it has fired replaces its witness, even with a heavier or an invalid one.
-
-## Conditions
+## How it showed
 
 A timelocked sweep that pays 2,000 sat is armed, and then armed again with a padded witness. Both calls succeed. It fires with the padding, pays under the minimum, and never reaches the builder. While a parent is missing, a bad signature replaces a good one in the same way.
 
@@ -19,8 +15,12 @@ This is a form of [repeat-overwrites-the-lighter-witness](repeat-overwrites-the-
 
 ## Cause
 
-`put` (`crates/saved/src/watch/draft.rs`) writes the repeat's bytes over the row's. `Armed::follow` keeps only the awaited parents and the height.
+A repeat's bytes were written over the row's.
 
-## Cure
+## Fix
 
-Keep the lighter witness where both can be checked. Where a parent is missing, keep the earlier one beside the new, and choose at the firing. This was not tried.
+The row keeps the earlier witnesses beside the new one, and the firing takes the lightest valid one of each transaction. Choosing at the call would not work while a parent is missing.
+
+## Cost
+
+An armed row takes a byte more, and the witnesses that it keeps: the three lightest earlier ones of each transaction, within 128 KiB in all. Those count towards the quota. A row that has any verifies them on the main loop when it fires. Nothing was measured.

@@ -1,17 +1,13 @@
 # restored-firing-outranks-a-later-backup
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** lost data, broken promise
 - **Found by:** the independent test of the fixes to armed and saved records
 - **Cases:** `a_row_that_fires_between_two_restores_yields_to_the_later_backup`
-- **Tests:** none
+- **Tests:** `what_fires_in_a_restore_yields_to_the_calls_after_its_arming`, `a_row_that_fires_between_two_restores_yields_to_the_later_backup`
 
-## Known issue
-
-An armed record that fires as an older backup is restored ignores the abandonment or the new deadline in a newer backup.
-
-## Conditions
+## How it showed
 
 Two ladders are armed and backed up, and their cheats confirm. One is abandoned, the other is submitted with the deadline 20, and a second backup is taken. An empty node gets the older backup, and then the newer with `--merge`.
 
@@ -19,8 +15,18 @@ Both rows fire after the first restore, as they must. After the second, the aban
 
 ## Cause
 
-A fired record's timestamp is that of its firing. `survey_trusting` (`crates/saved/src/calls/import.rs`) compares an import with that, and not with `called_at`. So the fired record counts as later than every call in the newer backup. Only a firing, in `what_is_left`, goes by the arming's stamp.
+An import was compared with the stamp of a record's firing. So a record that fired during a restore counted as later than every call in the newer backup.
 
-## Cure
+## Fix
 
-Judge an import against a fired record by the stamp of its arming, with the rule of `may_be_ended_by`. This was not tried.
+In an import, a fired record goes by its arming against its copies, its abandonments, and the bumps that could have ended it while it was armed. That holds whichever of the two is imported. Against all else it keeps the stamp of its firing.
+
+## Cost
+
+An import reads each related record if either has fired. This was not measured.
+
+Three gaps remain, by reasoning:
+
+- A fired record does not know which parents it awaited, so such a bump must spend all its coins. Any other stays its rival.
+- A channel's tombstone ends nothing that has fired, as with `abandonarmed` itself.
+- A backup does not show that a bump was held up on its way, so a restore takes it for a call after the arming.
