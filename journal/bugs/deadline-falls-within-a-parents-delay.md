@@ -1,15 +1,11 @@
 # deadline-falls-within-a-parents-delay
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent test of the fixes for ladders
 - **Cases:** `an_armed_deadline_does_not_fall_within_the_delay_of_its_own_parent`
-- **Tests:** none
-
-## Known issue
-
-An armed ladder pays its top rung if it sweeps its own parent after a delay that is longer than its `blocks`.
+- **Tests:** `a_count_does_not_end_within_the_delay_of_the_ladder_s_own_parent`
 
 ## How it showed
 
@@ -19,11 +15,12 @@ An armed ladder pays its top rung if it sweeps its own parent after a delay that
 
 ## Cause
 
-`locked_height` (`crates/saved/src/watch/deadline.rs`) uses `Arming::lock_test`, which dates a member's coin from genesis so that the parent is sent early. So the deadline ignores that lock.
-5c6418f6 has the same deadline: the fix of `ladder-armed-for-a-timelock-is-already-late` does not reach this.
+The test of an armed record's locks dated a member's coin from genesis, so that the parent is sent early. The deadline used the same test, and so ignored that lock. That date also held the parent back while the whole chain was shorter than the delay.
 
-That date also holds the parent back while the whole chain is shorter than the delay. At height 2, the claim stayed armed.
+## Fix
 
-## Cure
+The deadline also looks at the delays between the first rung and the members that it descends from. If the count would end within one, it starts at the end of that. This is worked out from the record and the chain at each review, so it follows the member's confirmation. For the firing, a member's coin is older than any delay in blocks.
 
-Keep the member and its delay in `CountStart`, and take `locked_height` from that member's confirmation. For firing, leave such inputs out of the test.
+## Cost
+
+Each review of a fired ladder that has parents decodes its first rung. This was not measured. A delay between members that is given in time is still not counted.

@@ -142,17 +142,11 @@ pub(super) struct CountStart {
 }
 
 impl Fuse {
-    /// A parent that is not in the chain counts as being in the next block. `None` if there is no parent.
-    pub(super) fn deadline_height(&self, chain: &dyn ChainView) -> Option<u32> {
-        let ahead = chain.ahead();
-        let chain = ahead.as_deref().unwrap_or(chain);
-        let height = |txid| chain.confirmed_height(txid).unwrap_or(chain.tip().height + 1);
-        Some(self.counted_from(self.start.parents.iter().map(height).min()?))
-    }
-
-    /// The deadline, if the first of its parents confirms at this height.
-    pub(super) fn counted_from(&self, height: u32) -> u32 {
+    /// The deadline, if the first of its parents confirms at `height`, and delays among its members keep it out
+    /// of the blocks up to `delayed_height`.
+    pub(super) fn counted_from(&self, height: u32, delayed_height: u32) -> u32 {
         let CountStart { least_height, locked_height, .. } = self.start;
+        let locked_height = locked_height.max(delayed_height);
         match height.max(least_height).saturating_add(self.blocks) {
             deadline if deadline > locked_height => deadline,
             _ => locked_height.saturating_add(self.blocks),
@@ -299,6 +293,37 @@ impl Record {
             Terms::Ladder { deadline_height, .. } => Some(deadline_height),
             _ => None,
         }
+    }
+
+    /// That of an armed ladder, if it depends on when something confirms. What is not in the chain counts as being
+    /// in the next block.
+    pub(super) fn armed_deadline_height(&self, chain: &dyn ChainView) -> Option<u32> {
+        let fuse = self.fuse.as_ref()?;
+        let height = |txid: &Txid| chain.confirmed_height(txid).unwrap_or(chain.tip().height + 1);
+        let first = fuse.start.parents.iter().map(height).min();
+        let delayed =
+            self.delays().iter().map(|(member, blocks)| height(member) + blocks - 1).max();
+        first.or(delayed).map(|_| fuse.counted_from(first.unwrap_or(0), delayed.unwrap_or(0)))
+    }
+
+    /// The members that must be so many blocks old before a block can hold a ladder's first rung.
+    fn delays(&self) -> Vec<(Txid, u32)> {
+        let mut open = Vec::from_iter(self.rungs().first().map(|rung| &rung.child));
+        let (mut seen, mut delays) = (BTreeSet::new(), Vec::new());
+        while let Some(tx) = open.pop().filter(|_| !self.members.is_empty()) {
+            for (coin, input) in tx.outpoints().zip(tx.to_bitcoin().input) {
+                let Some(member) = self.members.iter().find(|member| member.txid() == coin.txid)
+                else {
+                    continue;
+                };
+                let blocks = u32::from(input.sequence.0 as u16);
+                let is_delayed =
+                    tx.version() >= 2 && input.sequence.is_height_locked() && blocks > 0;
+                delays.extend(is_delayed.then_some((coin.txid, blocks)));
+                open.extend(seen.insert(coin.txid).then_some(member));
+            }
+        }
+        delays
     }
 
     pub(super) fn priority_of(&self, rung: usize) -> Priority {

@@ -142,7 +142,8 @@ impl Fired {
         {
             self.fuse.start = fuse.start.clone();
         }
-        let deadline = self.fuse.deadline_height(cx.chain).unwrap_or(self.fuse.counted_from(0));
+        let deadline = self.record(timestamp, 0).armed_deadline_height(cx.chain);
+        let deadline = deadline.unwrap_or(self.fuse.counted_from(0, 0));
         let mut record = self.record(timestamp, deadline);
         if is_buried(&record, reconciler, cx) {
             return Ok(Vec::new());

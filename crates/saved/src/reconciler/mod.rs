@@ -492,7 +492,7 @@ impl Reconciler {
         cx: &mut Context<'_>,
     ) -> Blockers {
         let Some(mut climb) = self.ladders.get(slot) else { return Blockers::default() };
-        if let Some(height) = record.fuse.as_ref().and_then(|fuse| fuse.deadline_height(cx.chain)) {
+        if let Some(height) = record.armed_deadline_height(cx.chain) {
             climb.deadline_height = height;
             self.set_climb(slot, climb, None, cx.chain);
         }

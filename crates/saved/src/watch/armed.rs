@@ -18,6 +18,8 @@ use crate::record::{Fuse, MAX_RUNGS, Premise, Timestamp};
 const OVERHEAD_BYTES: usize = 96;
 /// A lock that is further off than this many blocks, or seconds, is looked at again then.
 const MAX_SLEEP: [u32; 2] = [1_440, 86_400];
+/// The longest relative lock, in blocks.
+const MAX_DELAY: u32 = u16::MAX as u32;
 /// A row keeps so many earlier witnesses of a transaction: the lightest, and of equal ones the first.
 const MAX_TWINS: usize = 3;
 /// No quota refuses a repeat, so all of them may take only this much.
@@ -125,10 +127,14 @@ impl Arming {
         let tip = chain.tip();
         let coin = |outpoint: OutPoint| {
             let height = || chain.confirmed_height(&outpoint.txid).unwrap_or(unconfirmed_height);
-            chain.coin(&outpoint).unwrap_or_else(|| Coin { height: height(), ..Coin::genesis() })
+            let coin = chain
+                .coin(&outpoint)
+                .unwrap_or_else(|| Coin { height: height(), ..Coin::genesis() });
+            Coin { height: coin.height + MAX_DELAY, ..coin }
         };
         let package = self.package(0);
-        // A member that waits for another to confirm must not keep that one from being sent.
+        // A member that waits for another to confirm must not keep that one from being sent. So its coin is
+        // dated 0, and every other height is raised by the longest delay.
         let is_member = |outpoint: &OutPoint| package.iter().any(|tx| tx.txid() == outpoint.txid);
         let coins = |tx: &Tx| {
             Vec::from_iter(
@@ -137,10 +143,15 @@ impl Arming {
         };
         let spends = Vec::from_iter(package.iter().map(|tx| (tx.clone(), coins(tx))));
         move |height, median_time| {
-            let (later, time_at) = (Tip { height, median_time, ..tip }, |at: u32| {
-                chain.median_time_at(at.min(tip.height))
-            });
-            spends.iter().all(|(tx, coins)| rules::check_locks(tx, coins, &later, time_at).is_ok())
+            let later = Tip { height, median_time, ..tip };
+            let raised = Tip { height: height + MAX_DELAY, ..later };
+            let time_at =
+                |at: u32| chain.median_time_at(at.saturating_sub(MAX_DELAY).min(tip.height));
+            spends.iter().all(|(tx, coins)| {
+                rules::check_final(tx, &later).is_ok()
+                    && rules::check_sequences(tx, coins, &raised, time_at).is_ok()
+                    && rules::check_maturity(coins, &raised).is_ok()
+            })
         }
     }
 

@@ -59,3 +59,22 @@ fn a_lock_that_had_ended_gives_a_late_justice_no_more_time() {
     rig.arm(ladder(|fee_sat| justice(fee_sat).lock_time(5), 9));
     assert_eq!(rig.deadline(), 10);
 }
+
+#[test]
+fn a_count_does_not_end_within_the_delay_of_the_ladder_s_own_parent() {
+    let claim = justice(1_000).build();
+    let sweep = |fee_sat| spend(&[Utxo::of(&claim, 0)], fee_sat).sequence(8);
+    for (height, blocks, deadline) in [(10, 6, 26), (10, 30, 41), (0, 6, 16)] {
+        let mut rig = rig();
+        (0..height).for_each(|_| rig.mine(&[]));
+        rig.arm(Arming { txs: vec![claim.clone()], ..ladder(sweep, blocks) });
+        assert!(rig.relay(&[&cheat()]));
+        rig.mine(&[&cheat()]);
+        rig.mine(&[]);
+        assert!(rig.pool.contains(&claim.txid()));
+        rig.restart();
+        rig.settle();
+        rig.mine(&[&claim]);
+        assert_eq!(rig.deadline(), deadline);
+    }
+}
