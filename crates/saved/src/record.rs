@@ -119,6 +119,21 @@ pub struct Premise {
     pub(super) spender: Txid,
 }
 
+/// An armed package or ladder, as it fires or would.
+#[derive(Default)]
+pub(crate) struct Fired {
+    /// The package, or the ladder's parents.
+    pub txs: Vec<Tx>,
+    pub children: Vec<Tx>,
+    /// Other witnesses for those, from earlier armings.
+    pub twins: Vec<Tx>,
+    pub fuse: Fuse,
+    /// The parents that were missing when it was armed.
+    pub awaited: Vec<Txid>,
+    /// That of the change which armed it.
+    pub index: u64,
+}
+
 /// What a record keeps of its arming.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fuse {

@@ -26,23 +26,8 @@ use crate::disk::format::{Body, RecordState};
 use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
-use crate::record::{Fuse, Record, RecordKind, Terms, Timestamp};
+use crate::record::{Fired, Record, RecordKind, Terms, Timestamp};
 use crate::records::Records;
-
-/// An armed package or ladder, as it fires or would.
-#[derive(Default)]
-pub(crate) struct Fired {
-    /// The package, or the ladder's parents.
-    pub txs: Vec<Tx>,
-    pub children: Vec<Tx>,
-    /// Other witnesses for those, from earlier armings.
-    pub twins: Vec<Tx>,
-    pub fuse: Fuse,
-    /// The parents that were missing when it was armed.
-    pub awaited: Vec<Txid>,
-    /// That of the change which armed it.
-    pub index: u64,
-}
 
 /// How an armed record stands to the ordinary ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,8 +5,8 @@ use ferro_pool::Reason;
 use super::copies::rig;
 use super::*;
 use crate::PackageState::{Pooled, Waiting};
-use crate::calls::firing::{Fired, Standing};
-use crate::record::{CountStart, Fuse};
+use crate::calls::firing::Standing;
+use crate::record::{CountStart, Fired, Fuse};
 use crate::{Arming, Query, WatchChange};
 
 fn cheat() -> Tx {

@@ -8,11 +8,10 @@ use ferro_pool::{Pool, Refusal};
 use ferro_wire::{Reader, WireError};
 
 use super::codec::{Codec, codec_of_fields};
-use crate::calls::firing::Fired;
 use crate::disk::format::EncodedTxs;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
-use crate::record::{Fuse, MAX_RUNGS, Premise, Timestamp};
+use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Timestamp};
 
 /// What a row takes on the disk beside its transactions and their ids.
 const OVERHEAD_BYTES: usize = 96;
