@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::call::{Call, Outcome};
-use crate::ledger::{Account, is_refusal, lagging};
+use crate::ledger::{Account, is_refusal, lagging, note_passed};
 use crate::members::Group;
 use crate::view::{Leader, View};
 
@@ -43,6 +43,8 @@ struct Books {
     waiting_since: Instant,
     /// Whether a leader has a request of this run.
     is_with_leader: bool,
+    /// Whether a leader has been asked that may have lacked a block which was shown.
+    has_met_late_leader: bool,
     /// Whether the run has stopped waiting for a leader.
     is_over: bool,
 }
@@ -54,10 +56,12 @@ pub async fn make(
     calls: &[Call],
     waiting_since: &mut Option<Instant>,
 ) -> Vec<Outcome> {
+    let committed = group.view(|view| view.committed);
     let books = Books {
-        accounts: calls.iter().map(|_| Account::default()).collect(),
+        accounts: calls.iter().map(|_| Account::new(committed)).collect(),
         waiting_since: waiting_since.unwrap_or_else(Instant::now),
         is_with_leader: false,
+        has_met_late_leader: false,
         is_over: false,
     };
     let run = Run { group, calls, books: Mutex::new(books), parking_news: Notify::new() };
@@ -119,9 +123,15 @@ impl Run<'_> {
     /// Sends the calls from `first` on that can share a request. Returns whether one of them was void.
     async fn ask_leader(&self, leader: Leader, first: usize) -> bool {
         let (group, member) = (self.group, leader.member);
-        let (places, after) = self.begin_try(first, |account, _| account.is_open());
-        let calls = &self.calls[first..first + places.len()];
         let may_lack_block = group.view(|view| view.may_lack_shown_block(member));
+        if may_lack_block {
+            self.books().has_met_late_leader = true;
+            group.hurry.notify_waiters();
+        }
+        // Its refusal would be no verdict, and yet would not halt the calls behind it.
+        let most = if may_lack_block { 1 } else { usize::MAX };
+        let (places, after) = self.begin_try(first, most, |account, _| account.is_open());
+        let calls = &self.calls[first..first + places.len()];
         self.books().is_with_leader = true;
         let answers = tokio::select! {
             biased;
@@ -251,7 +261,7 @@ impl Run<'_> {
         };
         let mut late_voids = 0;
         while let Some(first) = first_due() {
-            let (places, after) = self.begin_try(first, is_due);
+            let (places, after) = self.begin_try(first, usize::MAX, is_due);
             let calls = Vec::from_iter(places.iter().map(|place| self.calls[*place].clone()));
             let route = Route { after, is_parked: true };
             let answers = self.group.send(member, Some(route), &calls).await;
@@ -275,16 +285,21 @@ impl Run<'_> {
         }
     }
 
-    /// Takes the calls from `first` on that are due and have the same `after`. Returns their places, and that.
+    /// Takes at `most` so many calls from `first` on that are due and have the same `after`. Returns their places,
+    /// and that.
     fn begin_try(
         &self,
         first: usize,
+        most: usize,
         is_due: impl Fn(&Account, &Call) -> bool,
     ) -> (Vec<usize>, u64) {
         let committed = self.group.view(|view| view.committed);
-        let accounts = &mut self.books().accounts;
+        let Books { accounts, has_met_late_leader, .. } = &mut *self.books();
+        if *has_met_late_leader {
+            note_passed(&mut accounts[first..]);
+        }
         let (mut places, after) = (Vec::new(), accounts[first].next_after(committed));
-        for (place, account) in accounts.iter_mut().enumerate().skip(first) {
+        for (place, account) in accounts.iter_mut().enumerate().skip(first).take(most) {
             if !is_due(account, &self.calls[place]) || account.next_after(committed) != after {
                 break;
             }

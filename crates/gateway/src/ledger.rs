@@ -27,6 +27,8 @@ pub struct Account {
     pub tries_under_way: usize,
     /// Whether a try that has ended may have taken effect, or may yet.
     is_in_doubt: bool,
+    /// Whether a call behind it in its batch may have taken effect first. It must not undo that one.
+    is_passed: bool,
     /// What each member has said last, by its place.
     words: BTreeMap<usize, Value>,
     /// The members that send it to the builders without a leader's word.
@@ -44,7 +46,7 @@ enum State {
     Open,
     /// The answer of this leader.
     Judged(usize, Outcome),
-    /// A later call has ended it, if it ever took effect.
+    /// A later call has ended it, if it ever took effect, or it might undo a later one.
     Overtaken,
 }
 
@@ -56,6 +58,11 @@ struct Refusal {
 }
 
 impl Account {
+    /// A change that comes when the router knows of entries up to `committed`.
+    pub fn new(committed: u64) -> Self {
+        Self { after: committed, ..Self::default() }
+    }
+
     pub fn is_open(&self) -> bool {
         matches!(self.state, State::Open)
     }
@@ -77,7 +84,7 @@ impl Account {
 
     /// The `after` of its next try, if the router knows of entries up to `committed`.
     pub fn next_after(&mut self, committed: u64) -> u64 {
-        if !self.may_have_landed() {
+        if !self.may_have_landed() && !self.is_passed {
             self.after = self.after.max(committed);
         }
         self.after
@@ -97,7 +104,7 @@ impl Account {
         match outcome.as_ref().err().and_then(RpcError::setback) {
             // An abandonment that has landed would end a package that was submitted again since.
             Some(Setback::Void { has_ended, .. })
-                if self.may_have_landed() && (has_ended || !call.is_judged()) =>
+                if self.is_passed || self.may_have_landed() && (has_ended || !call.is_judged()) =>
             {
                 self.state = State::Overtaken;
             }
@@ -164,6 +171,12 @@ impl Account {
     fn may_have_landed(&self) -> bool {
         self.is_in_doubt || self.tries_under_way > 0 || !self.parked_at.is_empty()
     }
+}
+
+/// Notes which of these neighbouring changes are in front of one that may have taken effect.
+pub fn note_passed(accounts: &mut [Account]) {
+    let last = accounts.iter().rposition(Account::may_have_landed).unwrap_or(0);
+    accounts[..last].iter_mut().for_each(|account| account.is_passed = true);
 }
 
 /// The error for a change that is committed, and that the members with these ids have not applied.
