@@ -27,6 +27,7 @@ A member is *sure* once a leader has confirmed that it has applied every commit.
 |---|---|
 | Is sure | Everything |
 | Started or woke under 2 s ago, or has been catching up ever since | Only the calls that it is asked to park |
+| Has lost its group, and [may just have had an outage](bugs/returning-member-pays-an-ended-ladder.md) | The same |
 | Hears a fit member that is nearer to the log's end | Only what the others may lack: parked calls, and its records from before the group |
 | Is none of those, and so may be alone | Everything |
 

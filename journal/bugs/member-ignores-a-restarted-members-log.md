@@ -24,3 +24,5 @@ It is a form of [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-
 ## Cure
 
 Have a member report whether it acts on its records, apart from whether it could lead, and yield by that.
+
+That needs a new field or message, which a member of 5c6418f6 cannot read, so it must not be sent to one during an upgrade. Yielding by the present report was rejected by reasoning: it does not say whether a restarted member is ready, so a deadline could be left to one that never climbs.

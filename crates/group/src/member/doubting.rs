@@ -16,6 +16,12 @@ use crate::fitness::Merit;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A member that has stood still for this long may have missed an election.
 const STALL: Duration = Duration::from_millis(300);
+/// A turn between two stalls that is this long was a chance to hear the others.
+const FULL_TURN: Duration = Duration::from_millis(150);
+/// Builders are heard every three seconds. News after a longer silence may be the end of an outage.
+const SILENCE: Duration = Duration::from_secs(4);
+/// So may any block, if the outage was too short to show. The others then get this long to be heard.
+const AFTER_BLOCK: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub(super) struct Doubt {
@@ -25,13 +31,27 @@ pub(super) struct Doubt {
     waits_until: Moment,
     /// A member that catches up fills its links, and so may hear nobody for a while.
     relieved_until: Moment,
+    /// When it last started or woke.
+    woke_at: Moment,
+    /// When it last had news of the network.
+    heard_at: Moment,
+    /// The end of its last wait after a block.
+    listens_until: Moment,
     /// What the state last had reason to look at.
     told: Restraint,
 }
 
 impl Doubt {
     pub fn new(now: Moment) -> Self {
-        Self { token: None, waits_until: now + PATIENCE, relieved_until: now, told: Restraint::All }
+        Self {
+            token: None,
+            waits_until: now + PATIENCE,
+            relieved_until: now,
+            woke_at: now,
+            heard_at: now,
+            listens_until: now,
+            told: Restraint::All,
+        }
     }
 
     /// A member that is being sent what it has missed waits for the rest.
@@ -47,7 +67,7 @@ impl Member {
     pub fn restraint(&self) -> Restraint {
         if self.is_sure() {
             Restraint::None
-        } else if self.now < self.doubt.waits_until {
+        } else if self.now < self.doubt.waits_until.max(self.doubt.listens_until) {
             Restraint::All
         } else if self.now < self.doubt.relieved_until || self.is_relieved() {
             Restraint::Shared
@@ -60,9 +80,37 @@ impl Member {
     pub fn handle_pause(&mut self, now: Moment) {
         let until = self.doubt.waits_until;
         // Stalls in a row must not keep a sole survivor waiting for ever.
-        let left = if self.now < until { until - self.now } else { PATIENCE };
+        let mut left = if self.now < until { until - self.now } else { PATIENCE };
+        let woke_at = std::mem::replace(&mut self.doubt.woke_at, now);
+        if self.now < until
+            && self.now >= woke_at + FULL_TURN
+            && self.sessions.heard(self.now).next().is_none()
+        {
+            left = left.saturating_sub(PATIENCE / 4).max(left.min(FULL_TURN));
+        }
         (self.doubt.token, self.doubt.waits_until) = (Some(self.reads.issue()), now + left);
         self.now = now;
+    }
+
+    /// The node has heard from a builder. After a silence that counts as a start, if it has lost its group.
+    pub fn handle_news(&mut self) {
+        let heard_at = std::mem::replace(&mut self.doubt.heard_at, self.now);
+        if self.now > heard_at + SILENCE && self.has_lost_group() {
+            self.doubt.waits_until = self.now + PATIENCE;
+        }
+    }
+
+    /// The node has a new tip, and the state has yet to act on it.
+    pub fn handle_block(&mut self) {
+        self.handle_news();
+        // Blocks in a row must not keep a sole survivor waiting for ever.
+        if self.now >= self.doubt.listens_until + AFTER_BLOCK && self.has_lost_group() {
+            self.doubt.listens_until = self.now + AFTER_BLOCK;
+        }
+    }
+
+    fn has_lost_group(&self) -> bool {
+        self.leader().is_none() && !self.is_relieved()
     }
 
     /// Notes that the time is about to move on to `now`.

@@ -90,6 +90,7 @@ impl Node {
         if !self.is_news(peer.link, heartbeat, proof) {
             return;
         }
+        self.group.iter_mut().for_each(|group| group.member.handle_news());
         self.snapshots.handle_heartbeat(heartbeat, &self.chain);
         if let Some(beat) =
             self.listener.history_of(heartbeat.builder).and_then(|history| history.last())

@@ -81,6 +81,7 @@ impl Node {
         let usual_price = self.usual_price();
         self.chain.move_tip(next);
         self.tip_moved = self.clock.now;
+        self.group.iter_mut().for_each(|group| group.member.handle_block());
         self.agreed_height = agreed_height(&self.situation());
         self.drive_readiness(Readiness::review_freshness);
         self.follow_prices(change);

@@ -1,5 +1,6 @@
 //! A member that has missed the end of a ladder, and gets the blocks before the log.
 
+use ferro_chain::ChainView;
 use ferro_node::Routing;
 
 use super::*;
@@ -71,6 +72,22 @@ fn a_member_that_wakes_shows_no_rung_of_an_ended_ladder() {
 #[test]
 fn a_member_that_hears_a_follower_and_not_the_leader_shows_no_rung_of_an_ended_ladder() {
     assert_eq!(rung_after(|rig, [leader, _, host]| rig.cut(leader, host), |_, _| {}), Some(0));
+}
+
+#[test]
+fn a_member_whose_outage_ends_shows_no_rung_of_an_ended_ladder() {
+    let cut_off = |rig: &mut Rig, [leader, other, host]: [usize; 3]| {
+        [BUILDER, leader, other].into_iter().for_each(|peer| rig.cut(host, peer));
+    };
+    let builder_first = |rig: &mut Rig, host: usize| {
+        rig.cuts.retain(|ends| !ends.contains(&BUILDER));
+        let limit = rig.now + Duration::from_secs(30);
+        while rig.node(host).chain().tip() != rig.node(BUILDER).chain().tip() {
+            rig.turn(limit).expect("it gets the blocks");
+        }
+        rig.cuts.clear();
+    };
+    assert_eq!(rung_after(cut_off, builder_first), Some(0));
 }
 
 #[test]

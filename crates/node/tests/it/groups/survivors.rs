@@ -23,3 +23,35 @@ fn a_sole_survivor_fires_an_arming_that_it_does_not_know_to_be_committed() {
         assert_eq!(group.shown(&rungs), Some(rungs.len() - 1));
     }
 }
+
+fn survivor_with_a_ladder() -> (Group, usize, Vec<Tx>) {
+    let (mut group, rungs) = (Group::new(11), rungs_on(&Utxo::genesis(1)));
+    let [leader, survivor, third] = group.roles();
+    group.call_leader(ladder(&rungs, 6));
+    group.run_ms(500);
+    [leader, third].into_iter().for_each(|host| group.rig.kill(host, 0));
+    group.run_ms(10_000);
+    (group, survivor, rungs)
+}
+
+#[test]
+fn a_sole_survivor_climbs_although_blocks_keep_coming() {
+    let (mut group, _, rungs) = survivor_with_a_ladder();
+    (0..10).for_each(|_| group.mine(Vec::new()));
+    assert_eq!(group.shown(&rungs), Some(rungs.len() - 1));
+}
+
+#[test]
+fn a_sole_survivor_climbs_although_it_keeps_stalling() {
+    let (mut group, survivor, rungs) = survivor_with_a_ladder();
+    for round in 0..6 {
+        group.rig.hosts[survivor].is_paused = true;
+        if round == 0 {
+            (0..3).for_each(|_| group.mine(Vec::new()));
+        }
+        group.run_ms(1_200);
+        group.rig.hosts[survivor].is_paused = false;
+        group.run_ms(200);
+    }
+    assert_eq!(group.shown(&rungs), Some(rungs.len() - 1));
+}
