@@ -17,6 +17,8 @@ const QUEUED_BYTES: u64 = 384;
 /// The last item of a witness that spends by a key.
 const KEY_BYTES: usize = 33;
 
+/// An offer of more bytes is *large*. A usual rescue is not.
+pub(super) const LARGE_BYTES: u64 = 4 << 10;
 /// It leaves a message room for the longest path.
 pub(super) const MAX_REQUEST_BYTES: u64 = MAX_MESSAGE_BYTES as u64 - 256;
 
@@ -90,6 +92,7 @@ pub(super) fn request_bytes(body: &Body) -> u64 {
     }
 }
 
-fn parcel_cost_bytes<'a>(txs: impl Iterator<Item = &'a Tx>) -> u64 {
+/// The same for an offer of these transactions.
+pub(super) fn parcel_cost_bytes<'a>(txs: impl Iterator<Item = &'a Tx>) -> u64 {
     REQUEST_COST_BYTES + txs.map(|tx| u64::from(tx.size())).sum::<u64>()
 }

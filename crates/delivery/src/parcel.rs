@@ -136,13 +136,17 @@ impl Answers {
         self.given |= bit;
         self.holding = self.holding & !bit | if finding == Finding::Holding { bit } else { 0 };
         self.signed = self.signed & !bit | if is_signed { bit } else { 0 };
+        let mut is_news = false;
         match finding {
             Finding::Refused(_, refusal) => {
-                return self.refusals.insert(builder, *refusal, has_room, at);
+                is_news = self.refusals.insert(builder, *refusal, has_room, at);
             }
             Finding::Holding => self.refusals.remove(builder),
             Finding::Lacking | Finding::Lost | Finding::Hint => {}
         }
-        false
+        if is_signed {
+            self.refusals.note_carried(builder);
+        }
+        is_news
     }
 }

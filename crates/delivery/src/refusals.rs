@@ -9,7 +9,7 @@ use ferro_relay::heartbeats::bit_of;
 use ferro_wire::Moment;
 use ferro_wire::courier::BuilderSet;
 
-use crate::endpoint::MAX_TXIDS;
+use crate::endpoint::{MAX_TXIDS, ends_with_a_hint};
 
 /// The conflicts that are kept when there is no room for a refusal's text.
 const BRIEF_CONFLICTS: usize = 8;
@@ -41,6 +41,8 @@ pub(crate) struct Refused {
     pub prospect: Prospect,
     /// Whether it is from before a part of the parcel confirmed. Wallets are shown those, but no ladder or retry goes by them.
     is_outdated: bool,
+    /// Whether a hint is sure to tell of its end.
+    pub is_hint_sure: bool,
     shortfall_sat: Option<NonZeroU64>,
     /// Builders that say the same share it.
     grounds: Arc<Grounds>,
@@ -102,6 +104,7 @@ impl Refusals {
             at,
             prospect: if is_watched { Prospect::Poor } else { Prospect::Unknown },
             is_outdated: false,
+            is_hint_sure: ends_with_a_hint(reason),
             shortfall_sat: shortfall_sat.and_then(NonZeroU64::new),
             grounds: find(&grounds).map_or_else(|| Arc::new(grounds), |same| same.grounds.clone()),
         };
@@ -121,6 +124,11 @@ impl Refusals {
     /// A part of the parcel has confirmed.
     pub fn outdate(&mut self) {
         self.0.iter_mut().for_each(|refused| refused.is_outdated = true);
+    }
+
+    /// This builder answers through a carrier, which can lose a hint without a trace.
+    pub fn note_carried(&mut self, builder: u16) {
+        self.0.iter_mut().filter(|it| it.builder == builder).for_each(|it| it.is_hint_sure = false);
     }
 
     /// The prospect at these builders is at least this good, until they refuse again.

@@ -10,9 +10,8 @@ use ferro_wire::Moment;
 use ferro_wire::courier::{CourierMessage, MAX_BATCH_TXS, ParcelId, Question};
 
 use super::dialer::Dialer;
-use super::uplink::LARGE_BYTES;
 use crate::Contents;
-use crate::contents::check_cost_bytes;
+use crate::contents::{LARGE_BYTES, check_cost_bytes};
 use crate::refusals::Prospect;
 
 /// A link that has been silent about a new parcel for this long, which is well over any round trip, may
@@ -46,6 +45,8 @@ pub(super) struct Link {
     /// How many are large, and how much longer the link may be silent while any is: its bytes may be moving.
     large_offers: usize,
     pub grace: Duration,
+    /// How long a request may take to leave this node, behind other links' offers. A repeat is given twice that.
+    pub own_delay: Duration,
     silent_since: Moment,
     /// Present while a first offer is behind what may hold it up: when it has waited too long for that.
     pub blocked_at: Option<Moment>,
@@ -88,6 +89,7 @@ impl Link {
             new_parcels,
             large_offers: 0,
             grace: Duration::ZERO,
+            own_delay: Duration::ZERO,
             silent_since,
             blocked_at: None,
             is_second_try,
@@ -235,7 +237,7 @@ impl Link {
     fn silent_at(&self) -> Moment {
         match (self.unanswered(), self.new_parcels) {
             (0, _) => Moment::NEVER,
-            (_, 0) => self.silent_since + SILENCE_ON_REPEATS + self.grace(),
+            (_, 0) => self.silent_since + SILENCE_ON_REPEATS.max(2 * self.own_delay) + self.grace(),
             _ => self.blocked_at.unwrap_or(
                 self.silent_since
                     + (2 * self.lag).clamp(SILENCE, SILENCE_ON_REPEATS)

@@ -346,12 +346,19 @@ impl Courier {
                 // A builder greets us with an answer to no check.
                 let before = route.lapses.replace(lapses);
                 vouches = Some(before == Some(lapses));
-                for (bit, id) in
-                    before.map(|_| route.handle_checked(now)).into_iter().flatten().enumerate()
+                for (bit, id) in before
+                    .map(|_| route.handle_checked(uplink, now))
+                    .into_iter()
+                    .flatten()
+                    .enumerate()
                 {
                     let is_held = held >> bit & 1 == 1;
                     is_held.then(|| route.withdraw(id));
                     findings.push((id, if is_held { Finding::Holding } else { Finding::Lacking }));
+                }
+                // The other links may be overdue now.
+                if uplink.queue < route.main.own_delay {
+                    self.next_timeout = Moment::START;
                 }
             }
             CourierMessage::Notice(id) => {
@@ -414,6 +421,7 @@ impl Courier {
             let lane_need = if expects_rescues { Need::Standing } else { Need::None };
             route.lane.dialer.act(lane_need, now, outbox);
             [route.main.grace, route.lane.grace] = [GRACE_HOLDS * self.uplink.hold; 2];
+            route.main.own_delay = self.uplink.queue;
             route.send(parcels, &mut self.stats, outbox, now);
             let dials_at =
                 route.main.dialer.poll_timeout(need).min(route.lane.dialer.poll_timeout(lane_need));

@@ -14,9 +14,10 @@ use super::CourierStats;
 use super::dialer::Dialer;
 use super::link::Link;
 use super::repeats::{MAX_QUEUED, Repeats};
-use super::uplink::{LARGE_BYTES, Uplink};
+use super::uplink::Uplink;
 use super::window::{CHECKS_PER_TEST, FIRST_WINDOW, Window};
 use crate::Contents;
+use crate::contents::LARGE_BYTES;
 use crate::parcel::Parcels;
 use crate::refusals::Prospect;
 
@@ -188,9 +189,10 @@ impl Route {
     }
 
     /// Returns the parcels of the check that has been answered.
-    pub fn handle_checked(&mut self, now: Moment) -> Vec<ParcelId> {
+    pub fn handle_checked(&mut self, uplink: &mut Uplink, now: Moment) -> Vec<ParcelId> {
         let Some((ids, request)) = self.main.end_check(now) else { return Vec::new() };
         self.window.note_answer(request, now);
+        uplink.note_checked(now - request.sent_at);
         ids
     }
 

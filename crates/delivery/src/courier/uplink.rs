@@ -10,8 +10,6 @@ use std::time::Duration;
 use ferro_wire::Moment;
 use ferro_wire::courier::{BuilderSet, ParcelId};
 
-/// An offer of more bytes is *large*. A usual rescue is not.
-pub(super) const LARGE_BYTES: u64 = 4 << 10;
 /// The first window, which is half a second at 10 Mbit/s, and the widest.
 const WINDOW_BYTES: [u64; 2] = [640 << 10, 64 << 20];
 /// An answer that is quicker than the first of these widens the window. One slower than the second narrows it.
@@ -28,6 +26,8 @@ pub(super) struct Uplink {
     /// For how long a large offer may be taken to be still on its way.
     pub hold: Duration,
     answered_at: Moment,
+    /// How long anything may wait behind large offers: what the last one took, unless a check has since been quick.
+    pub queue: Duration,
     /// Every other turn is the best parcel's. The rest go round, so that one copy of each gets out early.
     is_bests_turn: bool,
     last_in_round: ParcelId,
@@ -62,7 +62,16 @@ impl Uplink {
             self.window_bytes = self.window_bytes.saturating_sub(bytes / 2);
         }
         self.window_bytes = self.window_bytes.clamp(WINDOW_BYTES[0], WINDOW_BYTES[1]);
-        (self.hold, self.answered_at) = ((2 * took).clamp(HOLDS[0], self.hold), now);
+        // An offer that lost its place while on its way would let in another, and the queue would grow without end.
+        self.hold = (2 * took.min(self.hold)).clamp(HOLDS[0], HOLDS[1]);
+        (self.answered_at, self.queue) =
+            (now, if took > ANSWER_TIMES[1] { took } else { Duration::ZERO });
+    }
+
+    pub fn note_checked(&mut self, took: Duration) {
+        if took <= ANSWER_TIMES[1] {
+            self.queue = Duration::ZERO;
+        }
     }
 
     /// Frees the places that silent builders hold. If none has answered meanwhile, the way out may be very slow. Then
@@ -93,6 +102,7 @@ impl Default for Uplink {
             window_bytes: WINDOW_BYTES[0],
             hold: HOLDS[0],
             answered_at: Moment::START,
+            queue: Duration::ZERO,
             is_bests_turn: true,
             last_in_round: ParcelId::BEST,
         }

@@ -11,6 +11,7 @@ use ferro_wire::carry::{Key, Request};
 use ferro_wire::courier::{Answer, Question, start_of};
 
 use super::watches::{Watch, Watches};
+use crate::contents::{LARGE_BYTES, parcel_cost_bytes};
 use crate::{Context, Pieces};
 
 /// The most childless members of an offer, and the most transactions in its way that are watched. No package has
@@ -47,6 +48,7 @@ pub(super) struct Offer {
     /// What watching it has cost.
     pub ops: u64,
     priority: u32,
+    is_large: bool,
     childless: Vec<Txid>,
     blockers: Vec<Txid>,
     parts_left: usize,
@@ -72,6 +74,7 @@ impl Judge {
         if offer.childless.len() > MAX_TXIDS {
             return false;
         }
+        offer.is_large = parcel_cost_bytes(txs.iter()) > LARGE_BYTES;
         self.tokens += 1;
         if let Watch::Carried { key, .. } = offer.watch {
             self.carried.insert(key, self.tokens);
@@ -102,9 +105,11 @@ impl Judge {
                 offer.answer = Answer::Later;
             }
             Answer::Holding | Answer::Later => {}
-            Answer::Refused(_) => {
+            Answer::Refused(ref refusal) => {
+                let is_awaited = offer.is_large && ends_with_a_hint(refusal.reason);
+                let add = if is_awaited { Watches::promise_hint } else { Watches::watch_for_hint };
                 for txid in offer.childless.iter().rev().take(AWAITED).chain(&offer.blockers) {
-                    self.watches.watch_for_hint(offer.watch, start_of(txid));
+                    add(&mut self.watches, offer.watch, start_of(txid));
                 }
             }
         }
@@ -158,6 +163,7 @@ impl Offer {
             fee_gain_sat,
             ops,
             priority,
+            is_large: false,
             childless,
             blockers,
             parts_left,
@@ -207,10 +213,14 @@ impl Offer {
                     return pieces.note_refusal(tx, &refusal);
                 }
                 let missing = refusal.missing.iter().map(|outpoint| outpoint.txid);
-                self.fail(
-                    Answer::refused(&refusal),
-                    refusal.conflicts.iter().copied().chain(missing),
-                );
+                let blockers = refusal.conflicts.iter().copied().chain(missing).take(MAX_TXIDS);
+                // A member that gets in by another way need no longer be paid for.
+                let members = verdict.txs.iter().map(Tx::txid).take(if self.is_large {
+                    MAX_TXIDS
+                } else {
+                    0
+                });
+                self.fail(Answer::refused(&refusal), blockers.chain(members));
                 // What is joined only by confirmed members need not wait for the rest.
                 let parts = unconfirmed_parts(&verdict.txs, cx.view);
                 if parts.len() > 1 && cx.intake.is_open(self.origin) {
@@ -229,7 +239,7 @@ impl Offer {
 
     fn fail(&mut self, answer: Answer, blockers: impl IntoIterator<Item = Txid>) {
         if self.answer == Answer::Holding {
-            (self.answer, self.blockers) = (answer, blockers.into_iter().take(MAX_TXIDS).collect());
+            (self.answer, self.blockers) = (answer, Vec::from_iter(blockers));
         }
     }
 }
@@ -250,4 +260,9 @@ pub fn heavier_twin(txs: &[Tx], pool: &Pool) -> Option<(Txid, Refusal)> {
     let tx = txs.iter().find(|tx| pooled(tx).is_some_and(|twin| twin.vsize() > tx.vsize()))?;
     let detail = format!("it has {} with a heavier witness", tx.txid());
     Some((tx.txid(), Refusal::new(Reason::InsufficientFee, detail)))
+}
+
+/// Whether only a change among the parcel's members and conflicts can end such a refusal. A builder watches no others.
+pub(crate) fn ends_with_a_hint(reason: Reason) -> bool {
+    reason == Reason::InsufficientFee
 }

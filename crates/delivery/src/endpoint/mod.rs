@@ -20,9 +20,9 @@ use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
 use ferro_wire::{LinkId, Moment, NodeId};
 
 use self::exchange::Exchange;
-pub(crate) use self::judge::MAX_TXIDS;
 pub use self::judge::heavier_twin;
 use self::judge::{Judge, NAME_OPS, Offer};
+pub(crate) use self::judge::{MAX_TXIDS, ends_with_a_hint};
 use self::replies::Replies;
 use self::watches::{Asker, Notice, Watch};
 use crate::Context;

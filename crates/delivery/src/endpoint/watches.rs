@@ -2,7 +2,7 @@
 //!
 //! Transactions go by the starts of their txids, as in a question. A watch fires once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::table::ShardedMap;
 use ferro_pool::{Change, RemoveCause};
@@ -20,6 +20,7 @@ const ASSURED: usize = 8;
 const OTHER_MEMBERS: usize = 2;
 const MAX_COPIES: usize = 2_000_000;
 /// The watches for hints that are sure to be kept. Those that strangers push out cost their askers a round.
+/// As many again are kept for large offers, and those cost their senders an offer.
 const HINTS: usize = 1 << 17;
 /// The watches that fire in one slice. One transaction may have all of them.
 const WATCHES_PER_SLICE: usize = 256;
@@ -57,6 +58,10 @@ pub(super) struct Watches {
     swept: Option<(u64, Watch)>,
     /// For all other parcels. The newer of two generations comes first, here and below.
     hinted: [Waiters<Watch, ()>; 2],
+    /// For large offers that were outbid. Their senders wait for a hint, so each that is pushed out gives one.
+    awaited: Waiters<Watch, ()>,
+    last_pushed_out: Option<(u64, Watch)>,
+    pushed_out: BTreeSet<Watch>,
     /// An asker goes on until it has the block too, and names too little of a txid to look in the chain.
     confirmed: [ShardedMap<u64, ()>; 2],
     /// First watches that have fired. The pool bounds them.
@@ -75,7 +80,20 @@ impl Watches {
     pub fn new(seed: u64) -> Self {
         let (askers, further, swept, hinted, lost) = Default::default();
         let (first, confirmed) = (ShardedMap::new(seed), [seed; 2].map(ShardedMap::new));
-        Self { askers, first, further, swept, hinted, confirmed, lost, reorganizations: 0 }
+        let (awaited, last_pushed_out, pushed_out) = Default::default();
+        Self {
+            askers,
+            first,
+            further,
+            swept,
+            hinted,
+            awaited,
+            last_pushed_out,
+            pushed_out,
+            confirmed,
+            lost,
+            reorganizations: 0,
+        }
     }
 
     pub fn add_asker(&mut self, asker: Asker) {
@@ -126,6 +144,19 @@ impl Watches {
         self.hinted[0].insert(watch, &[start]);
     }
 
+    /// The same, with a watch that never ends in silence.
+    pub fn promise_hint(&mut self, watch: Watch, start: u64) {
+        self.awaited.insert(watch, &[start]);
+        if self.awaited.len() > HINTS
+            && let Some((start, watch)) =
+                self.awaited.next_after(self.last_pushed_out).or(self.awaited.next_after(None))
+        {
+            self.last_pushed_out = Some((start, watch));
+            self.awaited.remove(watch, &[start]);
+            self.pushed_out.insert(watch);
+        }
+    }
+
     pub fn handle_change(&mut self, change: &Change) {
         let (tx, cause) = match change {
             Change::Added { tx, .. } => (tx, None),
@@ -134,6 +165,7 @@ impl Watches {
         };
         let start = start_of(&tx.txid());
         self.hinted.iter_mut().for_each(|generation| _ = generation.mark(start, ()));
+        self.awaited.mark(start, ());
         let Some(cause) = cause else { return };
         let notice = (*cause != RemoveCause::Confirmed).then_some(Notice::Lost);
         if let Some(first) = self.first.remove(&start) {
@@ -163,6 +195,8 @@ impl Watches {
     pub fn has_work(&self) -> bool {
         !self.lost.is_empty()
             || self.further.is_marked()
+            || self.awaited.is_marked()
+            || !self.pushed_out.is_empty()
             || self.hinted.iter().any(Waiters::is_marked)
     }
 
@@ -186,7 +220,9 @@ impl Watches {
             }
             return Some((watch, notice));
         }
-        let (watch, ()) = self.hinted.iter_mut().find_map(Waiters::next_woken)?;
+        let woken =
+            [&mut self.awaited].into_iter().chain(&mut self.hinted).find_map(Waiters::next_woken);
+        let watch = woken.map(|(watch, ())| watch).or_else(|| self.pushed_out.pop_first())?;
         Some((watch, Some(Notice::Hint)))
     }
 
@@ -216,5 +252,26 @@ impl Watch {
             }
             _ => self == later,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_promised_hint_is_given_or_still_watched_for() {
+        let (mut watches, count) = (Watches::new(1), 3 * HINTS);
+        watches.add_asker(Asker::Courier(LinkId(1)));
+        let watch = |serial| Watch::Courier(LinkId(1), ParcelId { serial, ..ParcelId::BEST });
+        (0..count as u64).for_each(|serial| watches.promise_hint(watch(serial), serial % 1_000));
+        let mut hinted = BTreeSet::new();
+        while watches.has_work() {
+            hinted.extend(watches.fire_some().into_iter().map(|(watch, _)| watch));
+        }
+        assert_eq!((watches.awaited.len(), hinted.len()), (HINTS, count - HINTS));
+        let next = |last| watches.awaited.next_after(last);
+        let mut kept = std::iter::successors(next(None), |last| next(Some(*last)));
+        assert!(kept.all(|(_, watch)| !hinted.contains(&watch)));
     }
 }

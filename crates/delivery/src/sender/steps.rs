@@ -44,7 +44,7 @@ const UNREACHED: Duration = Duration::from_secs(7);
 /// What a package pays changes with its relatives. So each round offers this many that floors seem to keep out,
 /// and any other after this long.
 const LONG_SHOTS: (usize, Duration) = (16, Duration::from_secs(60));
-/// A parcel with a poor prospect is repeated to one builder no faster than this, in bytes a second, or than a long shot.
+/// A parcel that is sure of a hint is repeated to one builder no faster than this, in bytes a second, or than a long shot.
 const POOR_BYTES: u32 = 4 << 10;
 /// The parcels that a round asks after in turn, on average.
 const IN_TURN: u64 = 2;
@@ -145,7 +145,7 @@ impl Sender {
         let rest =
             (Duration::from_secs(parcel.contents.cost_bytes()) / POOR_BYTES).min(LONG_SHOTS.1);
         let poor = parcel.answers.refusals.by(|it| it.prospect == Prospect::Poor);
-        let resting = poor & parcel.answers.refusals.by(|it| now - it.at < rest);
+        let resting = poor & parcel.answers.refusals.by(|it| it.is_hint_sure && now - it.at < rest);
         let [direct, carried] = self.ways(id, builders & wanting & !resting, now);
         self.offer_again(id, [direct, carried & !resent]);
         builders & (!wanting | poor)

@@ -2,6 +2,7 @@
 
 mod dials;
 mod herds;
+mod hints;
 mod hostile;
 mod refused;
 mod rounds;

@@ -19,7 +19,7 @@ fn sending(count: u32, bytes: usize, bytes_per_s: u64) -> (Network, Vec<(ParcelI
 
 #[test]
 fn a_large_parcel_crosses_a_slow_uplink_once_for_each_builder() {
-    for bytes_per_s in [TEN_MBIT, TEN_MBIT / 2] {
+    for bytes_per_s in [TEN_MBIT, TEN_MBIT / 2, TEN_MBIT / 5, TEN_MBIT / 10] {
         let (mut network, sent) = sending(1, 380_000, bytes_per_s);
         network.run_ms(1_000 + 41 * 380_000_000 / bytes_per_s);
         let offers = network.sender.courier.stats().offers;
