@@ -18,6 +18,11 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Herds](herds.md) | When thousands of channels close at once, offers and receipts go in batches, and a builder that keeps up is not asked again. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. *[One loop](one-loop.md) now keeps its receipts true.* |
 | [Heartbeats](heartbeats.md) | Builders sign their tips and prices over the askers' nonces. That one word gives freshness, readiness, the going price and a ladder's count of blocks. |
+| [A silent builder is sent less](silent-builders.md) | Dials and retries that never backed off kept a builder down after one pause. |
+| [A ladder waits behind its own node's ladders](own-ladders.md) | A node's ladders bid each other to the top, and no rule of superseding could stop that. |
+| [What a member sends its leader, and what it shows the network](notes-and-restraint.md) | A member's requests take turns behind Raft's messages, and it shows nothing that its group may have ended. |
+| [Stamps and tombstones for armed records and watches](stamped-rows.md) | Armings, watches and their removals have a place in the order of calls, and leave tombstones. |
+| [Leads](leads.md) | What the independent tests since 5c6418f6 have seen or read, and left. |
 | [Dialling again](dialling-again.md) | A new link lost its courier's credit, and could not earn more. Credit now belongs to the identity, a pass shows it early, and a slow link is kept until the next is up. |
 | [Fallen floors](fallen-floors.md) | A refused parcel is offered again when the builder reports a floor that it beats, and not only when its turn comes after a block. |
 | [Idle couriers](idle-couriers.md) | A builder's reports show that it lives, so its 12,000 courier links are seldom pinged. *[Heartbeats](heartbeats.md) replaced the reports.* |

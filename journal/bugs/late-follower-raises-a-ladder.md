@@ -13,7 +13,7 @@ It takes no fault. A block conflicts a pooled rival of 3,000,000 sat. The gatewa
 
 It needs no rival either. If the block confirms the ladder's parent of 20,000 vbytes, the ladder pays for that parent again: 32,000 sat in place of 1,000.
 
-A lone relay overpays in the same way if one of three builders is late for the block: 128,000 sat, for a dead rival of 100,000. The specification lets a ladder climb on any builder's refusal, so that has no case.
+A lone relay overpays in the same way if one of three builders is late for the block: 128,000 sat, for a dead rival of 100,000.
 
 ## Cause
 
@@ -25,4 +25,4 @@ A member asks for no climb while it hears a ready member with more work. It hear
 
 ## Cost
 
-A late member's climbs wait for its block. The last form above remains: a ladder still heeds the refusal of a builder that is late for a block. A refusal names no tip, and going by heartbeats would hold back true climbs after every block.
+A late member's climbs wait for its block. The last form above has [a page of its own](late-builder-raises-a-ladder.md).

@@ -1,0 +1,29 @@
+# Leads
+
+These were seen or read after 5c6418f6, and have no case yet. Forms that a fix leaves are also on that bug's own page.
+
+## Seen, and not traced
+
+- Without a courier, the hostile benchmark's worst p99 was 0.89, 1.25 and 0.38 s, against 0.56, 0.50 and 0.58 s at 5c6418f6. Both slow runs were in the class with one honest peer. [The runs](runs/cost-of-fixes.md) have the rest.
+- A rival is told once for each record and each bump. Twelve bumps of one rival of 90 kB put 204 MB on `/events` for 90 waiting records, against 17 MB at 5c6418f6.
+- After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
+- A node that lost `saved/` and was marked complete under 5c6418f6 still skips its older backup after the upgrade.
+- A waiting payment that was replaced only at the builders stays in view at its relay.
+- A justice waits behind another wallet's ladder on the same node, even one that spends its coin.
+- Two flipped bits of 419 in an Electrum index's version file made every start abort.
+- An armed claim stays armed while the whole chain is shorter than its sweep's delay.
+- Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
+- One ladder of 2,367 was a rung above a checker's bound. In 3 sequences of 97, a lone node and a gateway showed different rungs after a second arming.
+
+## Read only
+
+- A gateway takes a proxy's 502 or 504 for a call that saved nothing.
+- A whole restore at a resumed member ends with `markcomplete`, which also writes off the silent member. At any node it may clear a loss that was found during the restore.
+- `has_parked_bump` and `end_late_firings` may take a failed read for absence.
+- A backup from before a conflict revives an abandoned package's parent, once the abandonment is buried.
+- A first submission while a heavy twin is confirmed saves the heavy witness.
+- A flood with thousands of real coins can still part a remembered parent from its child.
+- During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
+- The Electrum server calls as a stranger, so its index waits behind other strangers. It reports a broadcast that timed out as -28.
+- A wiped lone node answers an old cursor of `listspends` with an empty list.
+- A builder that is cut off gives final refusals that a newer block could lift.
