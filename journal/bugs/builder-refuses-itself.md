@@ -9,7 +9,7 @@
 
 ## Known issue
 
-It leaves its own wallet's package out. See also `island` 35019, whose late ladder is not explained.
+After a reorganization a builder can leave its own wallet's package out, and list itself as refusing it.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-It is never sent, or is falsely refused.
+A package with a large confirmed member is never sent to the builders, or is falsely refused.
 
 ## How it showed
 

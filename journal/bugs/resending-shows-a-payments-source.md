@@ -9,7 +9,7 @@
 
 ## Known issue
 
-Although the operator has forbidden that.
+A payment that is sent again can go by courier, although the operator has forbidden that.
 
 ## How it showed
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-Builders omit the quote, and the ladder climbs for nothing.
+Builders give no quote for a very wide pin, and a ladder then climbs to its top for nothing.
 
 ## How it showed
 
