@@ -8,7 +8,7 @@ use ferro_pool::Refusal;
 use ferro_wire::NodeId;
 
 use super::catalog::RecordSlot;
-use super::record::RecordKind;
+pub(super) use super::ending::Ending;
 use super::watch::Spend;
 
 /// Something happened to a saved package.
@@ -110,33 +110,6 @@ impl EventKind {
             Self::BuilderRefused(..) => "builder-refused",
             Self::Ended(_) => "ended",
             Self::Spend(_) => "spend",
-        }
-    }
-}
-
-/// Why a record ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// It has been confirmed or conflicted for as many blocks as records are kept.
-    Buried,
-    /// The client abandoned it.
-    Abandoned,
-    /// A later saved package took its place.
-    Superseded,
-}
-
-impl Ending {
-    /// What a record of this kind makes of those that it ends.
-    pub(super) fn by(kind: RecordKind) -> Self {
-        if kind == RecordKind::Abandonment { Self::Abandoned } else { Self::Superseded }
-    }
-
-    /// A stable name.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Buried => "buried",
-            Self::Abandoned => "abandoned",
-            Self::Superseded => "superseded",
         }
     }
 }

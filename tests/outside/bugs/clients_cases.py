@@ -79,13 +79,14 @@ def example_wallet_resumes_a_stream_that_has_had_no_event():
     """Runs `follow` as the example has it. The rival comes in the pause that it makes between two connections."""
     source = open(os.path.join(ROOT, "examples/wallet/wallet.py")).read()
     def wanted(it):
-        return getattr(it, "name", "") == "follow" or isinstance(it, ast.Assign) and isinstance(it.value, ast.Constant)
+        return getattr(it, "name", "") == "follow" or isinstance(it, ast.Import | ast.ImportFrom) or \
+            isinstance(it, ast.Assign) and isinstance(it.value, ast.Constant)
     code = compile(ast.Module([it for it in ast.parse(source).body if wanted(it)], []), "wallet.py", "exec")
 
     def hears(node, k, is_in_pause):
         ours, rival, pauses, heard = Tx([coin(k)], 1_000), Tx([coin(k)], 9_000), [], []
-        names = {**globals(), "time": types.SimpleNamespace(monotonic=time.monotonic, sleep=lambda s: (pauses.append(s), time.sleep(s)))}
-        exec(code, names)
+        exec(code, names := {})
+        names["time"] = types.SimpleNamespace(monotonic=time.monotonic, sleep=lambda s: (pauses.append(s), time.sleep(s)))
         node.accept(ours)
         time.sleep(2)
         events = names["follow"]({"rpc": f"http://127.0.0.1:{node.rpc_port}", "auth": "user:password"}, ours.txid)

@@ -127,10 +127,17 @@ fn a_pruned_relay_keeps_what_it_saw_in_backups_and_admits_what_it_did_not_see() 
     let [seen, unseen] = [payment(0, 500), payment(5_000, 500)];
     relay.call("watchoutpoints", outpoints(0..1_999));
     let block = builder.mine_only([&seen, &unseen]);
-    until("the block to be pruned", || {
-        network.mine(8);
-        relay.try_call("getblock", json!([block])).is_err()
-    });
+    let prune = || {
+        until("the block to be pruned", || {
+            let error = relay.try_call("getblock", json!([block])).err();
+            let is_pruned = error.is_some_and(|error| error.to_string().contains("pruned"));
+            if !is_pruned {
+                network.mine(8);
+            }
+            is_pruned
+        });
+    };
+    prune();
     assert_eq!(relay.error("watchoutpoints", outpoints([5_000, 5_001])).code, -20);
     assert_eq!(relay.call("watchoutpoints", outpoints([0, 5_000]))["watched"], 2_000);
 
@@ -139,6 +146,8 @@ fn a_pruned_relay_keeps_what_it_saw_in_backups_and_admits_what_it_did_not_see() 
     std::fs::remove_dir_all(relay.entry.datadir.join("saved")).unwrap();
     relay.start();
     assert_eq!(relay.error("listspends", json!([])).code, -28);
+    // The kill may have come before the pruning was written.
+    prune();
     transfer("restore", &network);
 
     let mut listing = Value::Null;

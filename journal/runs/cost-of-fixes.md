@@ -1,0 +1,28 @@
+# What the fixes since 5c6418f6 cost
+
+`ferro bench --hostile --seed 7101` ran on release builds of 5c6418f6 and c9988f61, alternately, on 32 virtual cores. The fixes were measured together, and some came later.
+
+| Runs 1, 2, 3 | 5c6418f6 | c9988f61 |
+|---|---|---|
+| Gates | all passed | all passed |
+| Worst p99 by courier, s (goal 0.4) | 0.446, 0.426, 0.381 | 0.345, 0.388, 0.332 |
+| Without a courier (goal 0.8) | 0.559, 0.501, 0.581 | **0.886, 1.25**, 0.377 |
+| Its class | one-peer, one-peer, ladder | one-peer, one-peer, ladder |
+| By sendrawtransaction (goal 1.5) | 1.21, 1.15, 1.13 | 1.13, 1.12, 1.27 |
+| Late rescues, of 2,294 | 0, 0, 0 | 0, 0, 0 |
+| Late ordinary payments | 0/722, 0/706, 0/686 | 0/691, 0/700, 0/705 |
+| Pre-block p99: courier | 0.471, 0.256, 0.331 | 0.449, 0.561, 0.288 |
+| no courier | 1.01, 0.456, 0.581 | 1.03, 1.48, 0.377 |
+| sendrawtransaction | 0.984, 0.864, 1.13 | 0.983, 1.21, 1.03 |
+| p99 to reply: courier | 0.135, 0.253, 0.220 | 0.187, 0.202, 0.214 |
+| no courier | 0.122, 0.125, 0.134 | 0.149, 0.200, 0.162 |
+| sendrawtransaction | 0.231, 0.298, 0.393 | 0.377, 0.366, 0.355 |
+| Relay's mean CPU, µs/tx | 96, 96, 94 | 98, 94, 96 |
+| Builder's | 200, 199, 189 | 199, 203, 213 |
+| Relay's mean peak memory, MiB | 363, 365, 371 | 388, 375, 374 |
+| Builder's | 673, 682, 642 | 642, 665, 670 |
+| Ordinary delivered, % | 99.89, 99.99, 100.00 | 100.00, 100.00, 99.84 |
+| Reorganization's switch, s | 4.93, 4.13, 3.73 | 3.30, 2.43, 4.77 |
+| Wall, s | 131, 133, 130 | 136, 130, 133 |
+| Host CPU, s | 2150, 2109, 2030 | 2070, 2055, 2120 |
+| Wait for the host's CPUs, s | 86, 12, 21 | 41, 50, 22 |
