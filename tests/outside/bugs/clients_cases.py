@@ -79,7 +79,7 @@ def example_wallet_resumes_a_stream_that_has_had_no_event():
     """Runs `follow` as the example has it. The rival comes in the pause that it makes between two connections."""
     source = open(os.path.join(ROOT, "examples/wallet/wallet.py")).read()
     def wanted(it):
-        return getattr(it, "name", "") == "follow" or isinstance(it, ast.Import | ast.ImportFrom) or \
+        return getattr(it, "name", "") == "follow" or isinstance(it, ast.Import | ast.ImportFrom) and "bitcoin" not in ast.unparse(it) or \
             isinstance(it, ast.Assign) and isinstance(it.value, ast.Constant)
     code = compile(ast.Module([it for it in ast.parse(source).body if wanted(it)], []), "wallet.py", "exec")
 
