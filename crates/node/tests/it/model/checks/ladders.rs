@@ -60,7 +60,7 @@ impl History {
                 &detail,
             ));
         }
-        let (least, kind) = if self.ledger.height() + LAST_BLOCKS >= climb.deadline_height {
+        let (least, kind) = if self.is_pressing(&climb) {
             (shown + 1, "a ladder is not on its dearest acceptable rung at its deadline")
         } else if !self.makes_next_block(&ladder.rungs[shown], template) {
             (shown + 1, "a ladder stays on a rung that would not make the next block")
@@ -70,7 +70,7 @@ impl History {
             return Ok(());
         };
         for (index, rung) in ladder.rungs.iter().enumerate().skip(least) {
-            if self.is_behind_fellows(ladder, rung) {
+            if !self.is_pressing(&climb) && self.is_behind_fellows(ladder, rung) {
                 break;
             } else if ladder.can_offer(rung) && self.test(&rung.package()).is_ok() {
                 let detail = format!("it shows rung {shown}, and rung {index} is acceptable");
@@ -78,6 +78,11 @@ impl History {
             }
         }
         Ok(())
+    }
+
+    /// Whether a ladder's deadline is so near that it must outbid even another ladder.
+    pub(super) fn is_pressing(&self, climb: &Climb) -> bool {
+        self.ledger.height() + LAST_BLOCKS >= climb.deadline_height
     }
 
     /// Whether a rung pays for the next block, and all that keeps it out are other ladders that do too.

@@ -28,7 +28,8 @@ impl History {
                 continue;
             }
             // A ladder that waits behind another may leave its higher rungs aside, but not its lower ones.
-            let listed = record.climb.map(|climb| climb.listed);
+            // Near its deadline it waits for none.
+            let listed = record.climb.filter(|it| !self.is_pressing(it)).map(|climb| climb.listed);
             let waits_on = listed.filter(|at| self.is_behind_fellows(record, &record.rungs[*at]));
             let rungs = &record.rungs[..waits_on.unwrap_or(record.rungs.len())];
             for rung in rungs.iter().filter(|rung| record.can_offer(rung)) {
