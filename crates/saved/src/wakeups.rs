@@ -137,6 +137,9 @@ pub(super) fn builders_answered(
         if !lacks_own || receipts.holding * 100 >= builder_count * 95 {
             reconciler.emit(slot, &record, EventKind::Delivered);
         }
+        if reconciler.ladders.note_delivery(slot, receipts, cx) {
+            reconciler.make_due(slot);
+        }
         return;
     };
     reconciler.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));

@@ -36,7 +36,7 @@ pub(crate) struct Climb {
     since: Option<[Round; 2]>,
     /// The rung on which it waits behind another ladder, if it does.
     pub(super) waits_on: Option<u8>,
-    /// Whether at least as many builders held it as refused it, at their last news.
+    /// Whether builders held it, and at least as many as refused it, at their last news.
     is_held: Option<bool>,
     /// The tip at which most of them said that they hold another ladder in its place.
     behind_at_height: Option<u32>,
@@ -111,6 +111,8 @@ impl Climb {
 
     /// Shows the chosen rung from now on.
     pub fn show(&mut self, choice: &Choice, cx: &Context<'_>) {
+        // The refusals of one rung say nothing of another.
+        self.is_held.take_if(|is_held| !*is_held && choice.rung != self.progress.shown.into());
         self.progress.shown = choice.rung as u8;
         self.outbid(choice.rung as u8, cx);
         if self.is_spared(choice.hindrance, cx) {
@@ -129,7 +131,8 @@ impl Climb {
             Some(Hindrance::Rule) => true,
             // The rival may be in this pool alone.
             Some(Hindrance::ParentReplaced) => !self.is_held.unwrap_or(!cx.is_builder),
-            Some(Hindrance::Behind(ahead)) => ahead.can_climb,
+            // So may the other ladder.
+            Some(Hindrance::Behind(ahead)) => ahead.can_climb && self.is_held != Some(true),
             None => self.behind_at_height == Some(cx.tip_height()),
         }
     }
@@ -196,9 +199,7 @@ impl Climb {
         };
         let refusals = receipts.refusing.iter().filter(|(_, refusal)| refusal.reason.is_fee());
         let mut asked: Vec<_> = refusals.filter_map(|(_, refusal)| request(refusal)).collect();
-        self.is_held = Some(receipts.holding >= receipts.refusing.len());
-        self.behind_at_height =
-            (2 * behind > receipts.holding + receipts.refusing.len()).then(|| cx.tip_height());
+        self.note_receipts(receipts, behind, cx);
         asked.sort_unstable_by(|a, b| b.cmp(a));
         let is_rash = (2..20).contains(&builder_count)
             && asked.first().is_some_and(|(most, _)| *most > self.lone_reach());
@@ -207,6 +208,13 @@ impl Climb {
             Some(&(rung, _)) => self.outbid(rung, cx),
             None => {}
         }
+    }
+
+    /// Notes whether the builders hold its rung. `behind` of them hold another ladder in its place.
+    pub(super) fn note_receipts(&mut self, receipts: &Receipts, behind: usize, cx: &Context<'_>) {
+        let answers = receipts.holding + receipts.refusing.len();
+        self.is_held = (answers > 0).then_some(2 * receipts.holding >= answers);
+        self.behind_at_height = (2 * behind > answers).then(|| cx.tip_height());
     }
 
     /// Moves to this rung because of a rival or the price.

@@ -1,7 +1,8 @@
 //! A ladder never climbs over another ladder of its node's wallets: the other would answer in kind, up to the top.
 //!
 //! Two ladders meet by a coin, by the one child that version 3 allows, or in a full cluster. The one that is out
-//! waits for as long as the other pays for the next block. Anything else that is in its way is still outbid.
+//! waits for as long as the other pays for the next block. A rival or a pin is still outbid, but a
+//! bystander that would only have to make room is no reason to climb.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use ferro_pool::{Reason, Refusal};
 use ferro_wire::courier::Priority;
 
 use super::choice::safe_price;
+use crate::ancestors::{find_tx, parents, pooled_tx};
 use crate::catalog::Entry;
 use crate::context::Context;
 use crate::record::{Record, RecordKind, Submitter};
@@ -34,8 +36,8 @@ pub(crate) struct Ahead {
 }
 
 impl Fellows<'_> {
-    /// What `ladder` is to wait for, if all that it would have to replace belongs to other ladders, and those
-    /// pay for the next block.
+    /// What `ladder` is to wait for, if it would have to replace other ladders that pay for the next block,
+    /// and nothing else but bystanders.
     pub fn ahead_of(self, ladder: &Record, refusal: &Refusal, cx: &Context<'_>) -> Option<Ahead> {
         let is_outbid =
             matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
@@ -44,7 +46,7 @@ impl Fellows<'_> {
         }
         let others = refusal.conflicts.iter().filter(|txid| ladder.find(txid).is_none());
         let mut unexplained = BTreeSet::from_iter(others.clone().copied());
-        let mut ahead = Vec::new();
+        let (mut ahead, mut rungs) = (Vec::new(), BTreeSet::new());
         for txid in others {
             let Some((fellow, rung)) = self.owner_of(*txid) else { continue };
             for tx in fellow.package(rung) {
@@ -56,22 +58,46 @@ impl Fellows<'_> {
             }
             let chunk = cx.pool.key_of(txid).and_then(|key| cx.pool.chunk_feerate(key));
             let priority = chunk.map_or(fellow.priority_of(rung), Priority::from);
+            rungs.insert(*txid);
             ahead.push(Ahead { priority, can_climb: rung + 1 < fellow.rung_count() });
         }
         let priority = ahead.iter().map(|rung| rung.priority).min()?;
-        (unexplained.is_empty() && priority >= safe_price(cx).into())
+        let own = ladder.submitted_txs().chain(&ladder.ancestors);
+        let coins = BTreeSet::from_iter(own.flat_map(Tx::outpoints));
+        let is_rival = |tx: &Tx| {
+            ladder.find(&tx.txid()).is_none()
+                && find_tx(&ladder.ancestors, &tx.txid()).is_none()
+                && tx.outpoints().any(|coin| coins.contains(&coin))
+        };
+        // What only a builder has may be anything.
+        let is_bystander = |txid: Txid| {
+            pooled_tx(cx.pool, &txid).or_else(|| self.submitted(txid)).is_some_and(|tx| {
+                !is_rival(&tx) && !parents(&tx).any(|parent| rungs.contains(&parent))
+            })
+        };
+        (priority >= safe_price(cx).into() && unexplained.into_iter().all(is_bystander))
             .then(|| Ahead { priority, can_climb: ahead.iter().all(|rung| rung.can_climb) })
     }
 
     /// The ladder of which this is a rung. It may have confirmed since a builder named it.
     fn owner_of(self, txid: Txid) -> Option<(Arc<Record>, usize)> {
-        let is_ladder = |entry: &Entry| entry.is_wanted() && entry.kind == RecordKind::Ladder;
-        let saved = self.records.named(txid, is_ladder).flatten().map(|(_, ladder)| ladder);
-        let all = saved.chain(self.proposed.iter().cloned());
-        all.filter(|ladder| ladder.submitter == Submitter::Wallet).find_map(|ladder| {
+        self.search(txid, |ladder| {
             let rung = ladder.rungs().iter().position(|rung| rung.child.txid() == txid)?;
             Some((ladder, rung))
         })
+    }
+
+    /// A ladder's transaction. The parent of one that waits may be in a builder's pool, and not in this one.
+    fn submitted(self, txid: Txid) -> Option<Tx> {
+        self.search(txid, |ladder| ladder.submitted_txs().find(|tx| tx.txid() == txid).cloned())
+    }
+
+    /// The first thing that `pick` finds in a ladder that may have this transaction.
+    fn search<T>(self, txid: Txid, pick: impl FnMut(Arc<Record>) -> Option<T>) -> Option<T> {
+        let is_ladder = |entry: &Entry| entry.is_wanted() && entry.kind == RecordKind::Ladder;
+        let saved = self.records.named(txid, is_ladder).flatten().map(|(_, ladder)| ladder);
+        let all = saved.chain(self.proposed.iter().cloned());
+        all.filter(|ladder| ladder.submitter == Submitter::Wallet).find_map(pick)
     }
 }
 

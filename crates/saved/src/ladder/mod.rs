@@ -13,6 +13,7 @@ pub(super) mod vetting;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ferro_delivery::Receipts;
 use ferro_relay::heartbeats::Round;
 use ferro_wire::Moment;
 use ferro_wire::courier::Priority;
@@ -108,6 +109,18 @@ impl Ladders {
         self.behind.remove(&slot);
         alarm.map(|alarm| self.alarms.remove(&(alarm, slot)));
         awaited.map(|round| self.awaiting.remove(&(round, slot)));
+    }
+
+    /// The builders hold a ladder's rung. Returns whether it must be reconciled for their blocks to raise it.
+    pub(super) fn note_delivery(
+        &mut self,
+        slot: RecordSlot,
+        receipts: &Receipts,
+        cx: &Context<'_>,
+    ) -> bool {
+        let Some(Ladder { climb, .. }) = self.by_slot.get_mut(&slot) else { return false };
+        climb.note_receipts(receipts, 0, cx);
+        climb.progress.counted_height.is_none() && self.climbing.contains(&slot)
     }
 
     /// Has the builders asked for their tips, if this ladder has yet to have their answers.

@@ -211,3 +211,70 @@ fn blocks_cost_nothing_while_the_parent_is_replaced_unless_the_builders_hold_the
         assert_eq!(rig.place_of(&ladders[0]), (if is_held { 3 } else { 0 }, Waiting));
     }
 }
+
+#[test]
+fn blocks_count_again_once_the_builders_hold_a_rung_whose_parent_is_pinned_here() {
+    for mut rig in [Rig::new(Limits::default()), relay()] {
+        let (_, ladders) = justices(&mut rig, 1, 2);
+        let rival = spend(&[coin(0)], 900_000).build();
+        assert!(rig.relay(&[&rival]));
+        rig.hear_of(&ladders[0], outbid_by(&[&rival], Some(880_000)));
+        rig.mine(&[]);
+        rig.hear_of(&ladders[0], None);
+        (0..3).for_each(|_| rig.mine(&[]));
+        assert_eq!(rig.place_of(&ladders[0]), (3, Waiting));
+    }
+}
+
+#[test]
+fn blocks_raise_a_waiting_ladder_for_as_long_as_the_builders_hold_it() {
+    let mut rig = relay();
+    let [cheap, dear] = [(1, 1_000), (2, 5_000)]
+        .map(|(fee_coin, first_sat)| rungs(spend(&[coin(0), coin(fee_coin)], 0), first_sat));
+    rig.save_ladder(&[], &cheap, FAR);
+    rig.save_ladder(&[], &dear, FAR);
+    rig.hear_of(&cheap, None);
+    (0..2).for_each(|_| rig.mine(&[]));
+    assert_eq!(rig.place_of(&cheap), (2, Waiting));
+    rig.hear_of(&cheap, outbid_by(&[&dear[2]], Some(17_000)));
+    rig.mine(&[]);
+    assert_eq!(rig.place_of(&cheap), (2, Waiting));
+}
+
+/// None has climbed, although some must wait.
+fn assert_all_on_first_rungs(rig: &mut Rig, ladders: &[Vec<Tx>]) {
+    let places = Vec::from_iter(ladders.iter().map(|rungs| rig.place_of(rungs)));
+    assert!(places.iter().all(|(rung, _)| *rung == 0), "{places:?}");
+    assert!(places.contains(&(0, Waiting)));
+}
+
+#[test]
+fn a_waiting_ladders_parent_in_a_full_cluster_starts_no_fight() {
+    for mut rig in nodes() {
+        let commitment = spend(&[coin(0)], 20_000).outputs(33).build();
+        assert!(rig.relay(&[&commitment]));
+        let ladders = Vec::from_iter((0..33).map(|vout| {
+            let claim = spend(&[Utxo::of(&commitment, vout)], 300).build();
+            let rungs = rungs(spend(&[Utxo::of(&claim, 0)], 0), 1_000);
+            rig.save_ladder(&[&claim], &rungs, FAR);
+            rungs
+        }));
+        assert_all_on_first_rungs(&mut rig, &ladders);
+    }
+}
+
+#[test]
+fn a_small_payment_in_a_full_cluster_starts_no_fight() {
+    for mut rig in nodes() {
+        let payout = spend(&[coin(0)], 20_000).outputs(34).build();
+        assert!(rig.relay(&[&payout]));
+        assert!(rig.relay(&[&spend(&[Utxo::of(&payout, 0)], 200).build()]));
+        let ladders = Vec::from_iter((1..34).map(|vout| {
+            let close = spend(&[Utxo::of(&payout, vout)], 0).build();
+            let rungs = rungs(spend(&[Utxo::of(&close, 0)], 0), 1_000);
+            rig.save_ladder(&[&close], &rungs, FAR);
+            rungs
+        }));
+        assert_all_on_first_rungs(&mut rig, &ladders);
+    }
+}

@@ -85,7 +85,8 @@ impl History {
         self.ledger.height() + LAST_BLOCKS >= climb.deadline_height
     }
 
-    /// Whether a rung pays for the next block, and all that keeps it out are other ladders that do too.
+    /// Whether a rung pays for the next block, and all that keeps it out are other ladders that do too,
+    /// and bystanders that would only have to make room.
     pub(super) fn is_behind_fellows(&mut self, ladder: &Record, rung: &Rung) -> bool {
         let refusals = Vec::from_iter(self.verdicts(&rung.package()).filter_map(Result::err));
         let (node, pool) = (self.node(), self.node().pool());
@@ -108,9 +109,17 @@ impl History {
                 let is_theft = ladder.members().any(|own| conflict(own, tx));
                 ahead.clone().any(|rung| has(&rung.members) || has(&rung.unconfirmed) && !is_theft)
             };
+            let is_bystander = |txid: &Txid| {
+                let tx = self.catalog.get(txid).expect("the model has made it");
+                let is_pin = |rung: &&Rung| tx.outpoints().any(|it| it.txid == rung.child().txid());
+                !ladder.members().chain(&rung.unconfirmed).any(|own| conflict(own, tx))
+                    && !ahead.clone().any(is_pin)
+            };
             pays(*feerate)
                 && ahead.clone().next().is_some()
-                && conflicts.iter().all(|txid| ladder.holds(txid) || is_theirs(txid))
+                && conflicts
+                    .iter()
+                    .all(|txid| ladder.holds(txid) || is_theirs(txid) || is_bystander(txid))
         })
     }
 
