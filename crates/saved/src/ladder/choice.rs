@@ -8,7 +8,8 @@ use ferro_relay::connected_parts;
 
 use super::Alarm;
 use super::climb::Climb;
-use super::fellows::{Ahead, Fellows, double_spends};
+use super::fellows::{Ahead, Fellows, double_spends, safe_price};
+use super::outcome::{Choice, Hindrance};
 use crate::ancestors::pooled_tx;
 use crate::chain_status::Outlook;
 use crate::context::{Context, worst_chunk};
@@ -24,35 +25,6 @@ pub(crate) struct Contender<'a> {
     pub fellows: Fellows<'a>,
     /// Whether its wallet submits it for the first time, and so means to replace what it double-spends.
     pub is_first_call: bool,
-}
-
-/// The rung to show, and why.
-#[derive(Debug)]
-pub(crate) struct Choice {
-    pub rung: usize,
-    pub is_acceptable: bool,
-    pub hindrance: Option<Hindrance>,
-    /// The move of the market that could change the choice.
-    pub alarm: Option<Alarm>,
-    /// What keeps out the rungs that would be chosen instead.
-    pub blockers: Blockers,
-}
-
-/// What keeps a ladder out of the next block, and is no reason to pay more.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Hindrance {
-    /// A lock, a missing parent, or another rule that no fee meets.
-    Rule,
-    /// A rival that no rung outbids has replaced a parent.
-    ParentReplaced,
-    /// Other ladders of this node.
-    Behind(Ahead),
-}
-
-impl Choice {
-    pub fn is_behind(&self) -> bool {
-        matches!(self.hindrance, Some(Hindrance::Behind(_)))
-    }
 }
 
 /// Brings `climb` up to date with the blocks, the deadline and the pool, and picks the rung to show.
@@ -130,11 +102,6 @@ fn choose(ladder: &Contender<'_>, climb: &Climb, cx: &mut Context<'_>) -> Choice
     };
     let alarm = behind.map(|(_, ahead)| Alarm::RisesTo(ahead.priority)).or(alarm);
     Choice { rung, is_acceptable: acceptable.is_some(), hindrance, alarm, blockers }
-}
-
-/// A rung that pays more than this makes the next block.
-pub(super) fn safe_price(cx: &Context<'_>) -> FeeRate {
-    if cx.is_builder { cx.pool.next_block_feerate() } else { cx.going_price }
 }
 
 /// A builder goes by its own template. A relay's pool may be full of what no builder will take, so it

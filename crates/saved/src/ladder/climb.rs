@@ -12,8 +12,8 @@ use ferro_relay::heartbeats::Round;
 use ferro_wire::Moment;
 
 use super::base::Base;
-use super::choice::{Choice, Hindrance};
 use super::fellows::Fellows;
+use super::outcome::{Choice, Hindrance};
 use crate::context::Context;
 use crate::disk::progress::Progress;
 use crate::record::Record;

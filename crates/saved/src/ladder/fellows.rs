@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
+use ferro_linearize::FeeRate;
 use ferro_pool::{Reason, Refusal};
 use ferro_wire::courier::Priority;
 
-use super::choice::safe_price;
 use crate::ancestors::{find_tx, parents, pooled_tx};
 use crate::catalog::Entry;
 use crate::context::Context;
@@ -99,6 +99,11 @@ impl Fellows<'_> {
         let all = saved.chain(self.proposed.iter().cloned());
         all.filter(|ladder| ladder.submitter == Submitter::Wallet).find_map(pick)
     }
+}
+
+/// A rung that pays more than this makes the next block.
+pub(super) fn safe_price(cx: &Context<'_>) -> FeeRate {
+    if cx.is_builder { cx.pool.next_block_feerate() } else { cx.going_price }
 }
 
 /// Whether `ladder` has submitted a spender of one of the coins of `other`.

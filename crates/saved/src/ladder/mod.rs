@@ -8,6 +8,7 @@ pub(super) mod base;
 pub(super) mod choice;
 pub(super) mod climb;
 pub(super) mod fellows;
+pub(super) mod outcome;
 pub(super) mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -178,7 +179,7 @@ impl Ladders {
     pub(super) fn check_market(&mut self, cx: &Context<'_>) -> Vec<RecordSlot> {
         self.next_check_at = cx.clock.now + MARKET_CHECK;
         // What makes the next block and what is saved under the floor can differ either way.
-        let rises = Alarm::RisesTo(choice::safe_price(cx).into());
+        let rises = Alarm::RisesTo(fellows::safe_price(cx).into());
         let falls = Alarm::FallsTo(cx.rung_price().into());
         let mut slots = Vec::new();
         if std::mem::take(&mut self.has_closed_one) {
