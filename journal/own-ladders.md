@@ -12,10 +12,10 @@ A ladder passed every refused rung, without asking who was in its way. So two la
 
 ## The details
 
-- Every conflict must belong to such a ladder. A pin on the other's rung is still outbid.
+- Every other conflict must be a bystander that would only make room. At first any third conflict was outbid, and [one small payment started the fight again](bugs/bystander-makes-ladders-fight.md). A pin on the other's rung is still outbid.
 - The other ladder's ancestor counts as its own, unless that double-spends what this wallet submitted. A thief could pay the wallet an output, and hope that it becomes a fee coin.
 - A first call that double-spends another ladder outbids it once, as a bump should. A repeat, or a ladder that meets another only by version 3 or in a full cluster, is saved as `waiting`. Otherwise each call would cost a rung more than the last.
-- Blocks raise the ladder that is ahead. They cost the waiting one nothing, until the other is on its top. The deadline always raises it.
+- Blocks raise the ladder that is ahead. They cost the waiting one nothing, unless the other is on its top or the builders hold the waiting one. The deadline always raises it.
 - A leader counts the ladders that it has pooled and not yet committed, and logs no climb past a rung on which it finds a ladder waiting.
 
 ## What is left

@@ -1,15 +1,11 @@
 # bystander-makes-ladders-fight
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security, broken promise
 - **Found by:** the independent test of the fixes for ladders
 - **Cases:** `a_small_payment_in_their_cluster_does_not_make_ladders_bid_against_each_other`
-- **Tests:** none
-
-## Known issue
-
-One small payment in a full cluster makes a node's ladders bid each other to the top.
+- **Tests:** `a_small_payment_in_a_full_cluster_starts_no_fight`
 
 ## How it showed
 
@@ -26,6 +22,12 @@ The payment is the cluster's worst chunk, and too small to make room. So each re
 
 5c6418f6 fails even without the payment: the fix of `justices-bid-against-each-other` does not reach this. The model's `is_behind_fellows` has the same rule, so it demands this fight.
 
-## Cure
+## Fix
 
-Wait whenever a fellow's rung that pays for the next block would have to go, unless another conflict double-spends this ladder or descends from that rung. A victim that is named only for room is no reason to climb.
+A ladder waits whenever another ladder's rung that pays for the next block would have to go. It still outbids them if a third conflict double-spends it or its ancestors, or spends from that rung. The model has the same rule.
+
+Still owed: a conflict that a builder names, and that this node has neither pooled nor saved in a ladder, may be a pin. It is outbid, even if it is a bystander.
+
+## Cost
+
+By reasoning, one look-up for each such conflict. No format changes.

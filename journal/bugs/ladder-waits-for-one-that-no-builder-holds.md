@@ -1,15 +1,11 @@
 # ladder-waits-for-one-that-no-builder-holds
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of the fixes for ladders
 - **Cases:** `a_ladder_climbs_although_it_waits_behind_one_that_no_builder_holds`
-- **Tests:** none
-
-## Known issue
-
-Blocks do not raise a ladder that the builders hold while its own node pools another ladder that they refuse.
+- **Tests:** `blocks_raise_a_waiting_ladder_for_as_long_as_the_builders_hold_it`
 
 ## How it showed
 
@@ -21,6 +17,10 @@ Blocks do not raise a ladder that the builders hold while its own node pools ano
 
 The fix of `justices-bid-against-each-other` spares a ladder that is `Behind` in the node's own pool, whatever the builders hold (`Climb::is_spared` in `crates/saved/src/ladder/climb.rs`).
 
-## Cure
+## Fix
 
-Spare it only while most builders do not hold it. That needs the cure of [local-pin-stops-a-ladder](local-pin-stops-a-ladder.md).
+A waiting ladder is not spared while the builders' last news is that they hold it. That relies on the fix of [local-pin-stops-a-ladder](local-pin-stops-a-ladder.md), and shares what is still owed there.
+
+## Cost
+
+By reasoning, a ladder that has just been replaced can pay a rung for a block that comes before the builders' refusals.

@@ -1,15 +1,11 @@
 # local-pin-stops-a-ladder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of the fixes for ladders
 - **Cases:** `a_ladder_climbs_although_only_its_own_node_has_a_rival_of_its_parent`
-- **Tests:** none
-
-## Known issue
-
-A pin on a ladder's parent that only its own node holds can keep blocks from raising it until its deadline is near.
+- **Tests:** `blocks_count_again_once_the_builders_hold_a_rung_whose_parent_is_pinned_here`
 
 ## How it showed
 
@@ -22,6 +18,12 @@ A pin on a ladder's parent that only its own node holds can keep blocks from rai
 The fix of `locked-ladder-climbs-to-its-top` spares a ladder whose parent is replaced, unless `Climb::is_held` (`crates/saved/src/ladder/climb.rs`). Only a new refusal updates that, since `builders_answered` (`crates/saved/src/wakeups.rs`) returns early for other news.
 So it stays false after the builders have taken the next rung. A builder's node takes it for false if no refusal ever came.
 
-## Cure
+## Fix
 
-Update `is_held` when the ladder is delivered too, and forget it when the rung changes. Better, read the receipts when a block is counted.
+The news of a delivery updates `is_held` too, and has the ladder reconciled if it was counting no blocks. A new rung forgets the refusals of the last.
+
+Still owed: reading the receipts when a block is counted. The news comes only once 95% of the builders hold the rung, so a smaller majority goes unnoticed unless another builder refuses it.
+
+## Cost
+
+By reasoning, one more reconciliation when a spared ladder is delivered. No format changes.

@@ -1,15 +1,11 @@
 # lone-parent-makes-ladders-fight
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent test of the fixes for ladders
 - **Cases:** `ladders_with_parents_that_overfill_a_cluster_do_not_bid_against_each_other`
-- **Tests:** none
-
-## Known issue
-
-Ladders whose parents pay a small fee still bid each other to the top if they overfill a cluster.
+- **Tests:** `a_waiting_ladders_parent_in_a_full_cluster_starts_no_fight`
 
 ## How it showed
 
@@ -24,6 +20,10 @@ A waiting ladder's claim enters the pool alone, takes the cluster's 64th place, 
 
 5c6418f6 fails too: the fix of `justices-bid-against-each-other` does not reach this.
 
-## Cure
+## Fix
 
-Count a conflict as a fellow's if it is a submitted parent of any wanted ladder, pooled or waiting. The cure of [bystander-makes-ladders-fight](bystander-makes-ladders-fight.md) would cover this too.
+The lone claim is a bystander under the rule of [bystander-makes-ladders-fight](bystander-makes-ladders-fight.md). If only a builder pools it, the node finds it in the waiting ladder's record.
+
+## Cost
+
+None beyond that fix's.
