@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-455 of 506 are fixed, and 8 are physical limits.
+455 of 507 are fixed, and 8 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -149,6 +149,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | fixed |
 | [electrum-keeps-the-fee-cap](electrum-keeps-the-fee-cap.md) | 1 | broken promise | fixed |
 | [freed-package-waits-behind-refused-ones](freed-package-waits-behind-refused-ones.md) | 1 | broken promise | fixed |
+| [full-disk-brings-an-armed-deadline-forward](full-disk-brings-an-armed-deadline-forward.md) | 1 | broken promise | **open** |
 | [full-disk-keeps-an-armed-ladder-from-firing](full-disk-keeps-an-armed-ladder-from-firing.md) | 1 | broken promise | fixed |
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
 | [justices-bid-against-each-other](justices-bid-against-each-other.md) | 1 | broken promise | fixed |
