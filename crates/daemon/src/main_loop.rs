@@ -376,6 +376,7 @@ impl MainLoop {
                 self.pace.note(&message, self.links.now());
                 self.feed(Input::Message(link, message));
             }
+            Event::Drained { link } => self.feed(Input::LinkDrained(link)),
             Event::Malformed { link, error } => self.feed(Input::Malformed(link, error)),
             Event::Down { link, error } => {
                 debug!(link = link.0, %error, "link down");

@@ -42,6 +42,8 @@ pub enum Input {
     },
     /// A connection ended, or a dial failed.
     LinkDown(LinkId),
+    /// A link that was to be [drained](LinkAction::Drain) had no message.
+    LinkDrained(LinkId),
     /// A message arrived.
     Message(LinkId, Message),
     /// Bytes arrived that are not a message.

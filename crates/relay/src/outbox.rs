@@ -51,6 +51,11 @@ impl Outbox {
         self.actions.push_back(LinkAction::Pause { link, until });
     }
 
+    /// Asks to be told when a link has nothing left to read.
+    pub fn drain(&mut self, link: LinkId) {
+        self.actions.push_back(LinkAction::Drain { link });
+    }
+
     /// Notes that a link has raised the pool's fees by `fee_sat`.
     pub fn credit(&mut self, link: LinkId, fee_sat: u64) {
         match self.actions.back_mut() {
@@ -96,6 +101,12 @@ pub enum LinkAction {
         link: LinkId,
         /// When to read again.
         until: Moment,
+    },
+    /// Read the link in its turn, and report it as *drained* if that brings no message. Until then, its silence may be
+    /// this node's own delay.
+    Drain {
+        /// Which link.
+        link: LinkId,
     },
     /// The link brought the pool something new. Identities are free and fees are not, so it is
     /// read ahead of other strangers, for a time that grows with the fee.

@@ -26,6 +26,11 @@ pub enum Event {
         /// What.
         message: Message,
     },
+    /// A link that was to be [drained](ferro_relay::LinkAction::Drain) had no message.
+    Drained {
+        /// The link.
+        link: LinkId,
+    },
     /// The peer sent something that is not a message, and the link has been closed.
     Malformed {
         /// The link.
@@ -48,6 +53,7 @@ impl Event {
             Self::Incoming(_) => None,
             Self::Up { link, .. }
             | Self::Message { link, .. }
+            | Self::Drained { link }
             | Self::Malformed { link, .. }
             | Self::Down { link, .. } => Some(*link),
         }

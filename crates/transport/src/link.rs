@@ -59,6 +59,8 @@ pub(crate) struct Link {
     /// Whether its purpose is settled, and whether the other end's greeting has been handed over.
     pub(crate) has_spoken: bool,
     pub(crate) is_greeted: bool,
+    /// Whether its user waits to hear that it has nothing to read.
+    is_doubted: bool,
     handshake_turns: u8,
     /// See [`Config::handshake_timeout`](crate::Config::handshake_timeout).
     patience: Duration,
@@ -87,6 +89,8 @@ enum Phase {
 pub(crate) enum Step {
     /// It read part of a message.
     Progress,
+    /// It was asked to [drain](Link::drain), and had no message.
+    Drained,
     Opened(Option<Pass>),
     Connected(Remote),
     Received(Result<Message, WireError>),
@@ -118,6 +122,7 @@ impl Link {
             has_express: false,
             has_spoken: false,
             is_greeted: false,
+            is_doubted: false,
             handshake_turns: 0,
             patience,
             stage: Stage::Handshaking(handshake),
@@ -145,7 +150,22 @@ impl Link {
         } else {
             self.account.note_busy(self.meter.read().received_bytes - before);
         }
+        self.is_doubted &= !matches!(step, Poll::Ready(Ok(Step::Received(_))));
+        if self.is_doubted
+            && step.is_pending()
+            && self.timer.is_none()
+            && !self.has_message(&Lane::ALL)
+        {
+            self.is_doubted = false;
+            return Poll::Ready(Ok(Step::Drained));
+        }
         step
+    }
+
+    /// Has its next turns bring either a message or [`Step::Drained`].
+    pub(crate) fn drain(&mut self) {
+        self.is_doubted = true;
+        self.waker().wake();
     }
 
     /// Whether a whole message waits in any of these lanes, and may be handed over.

@@ -55,12 +55,13 @@ impl Mailbox {
         let Some(link) = event.link() else {
             return self.append(class.unwrap_or(Class::Rescues), (event, bytes));
         };
-        if self.closing.contains(&link) {
+        let is_drained = matches!(event, Event::Drained { .. });
+        if self.closing.contains(&link) || is_drained && self.has_event_of(link) {
             return;
         } else if is_greeting(&event) {
             self.greeting.insert(link);
         }
-        let goes_on = matches!(event, Event::Up { .. } | Event::Message { .. });
+        let goes_on = is_drained || matches!(event, Event::Up { .. } | Event::Message { .. });
         let ahead = class.filter(|class| class.task() != Task::Any);
         if let Some(class) = ahead.filter(|_| goes_on && !self.greeting.contains(&link)) {
             return self.append(class, (event, bytes));
@@ -100,6 +101,11 @@ impl Mailbox {
 
     pub(crate) fn end_closing(&mut self, link: LinkId) {
         self.closing.remove(&link);
+    }
+
+    fn has_event_of(&self, link: LinkId) -> bool {
+        let mut events = self.queues.iter().flat_map(|queue| &queue.events);
+        events.any(|(event, _)| event.link() == Some(link))
     }
 
     fn append(&mut self, class: Class, (event, bytes): (Event, usize)) {

@@ -133,6 +133,7 @@ impl Transport {
             LinkAction::Dial { link, contact } => self.dial(link, contact),
             LinkAction::Send { link, message } => self.send(link, &message),
             LinkAction::Pause { link, until } => self.pause(link, until),
+            LinkAction::Drain { link } => _ = self.links.get_mut(&link).map(|link| link.drain()),
             LinkAction::Credit { link, fee_sat } => self.credit(link, fee_sat),
             LinkAction::Close { link, .. } => self.close(link),
         }
@@ -471,6 +472,7 @@ impl Transport {
                 None
             }
             Poll::Pending | Poll::Ready(Ok(Step::Progress)) => None,
+            Poll::Ready(Ok(Step::Drained)) => Some(Event::Drained { link: id }),
             Poll::Ready(Ok(Step::Opened(pass))) => {
                 // The pass is used up either way, but credit is not spent on overtaking nobody.
                 let credit = pass.and_then(|pass| self.payers.honour(&pass));

@@ -42,6 +42,7 @@ pub(super) async fn drive(
                     Input::LinkUp { link, peer: remote.id, address: remote.address }
                 }
                 Event::Message { link, message } => Input::Message(link, message),
+                Event::Drained { link } => Input::LinkDrained(link),
                 Event::Malformed { link, error } => Input::Malformed(link, error),
                 Event::Down { link, .. } => Input::LinkDown(link),
             },

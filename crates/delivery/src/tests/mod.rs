@@ -285,7 +285,7 @@ impl Network {
                     self.cut(link);
                     continue;
                 }
-                LinkAction::Credit { .. } => continue,
+                LinkAction::Credit { .. } | LinkAction::Drain { .. } => continue,
             };
             self.post(self.now + ONE_WAY, packet);
         }

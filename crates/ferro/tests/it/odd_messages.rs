@@ -249,7 +249,10 @@ impl Stranger {
                 event if is_awaited(&event) => return Some(()),
                 Event::Down { .. } => return None,
                 Event::Malformed { error, .. } => panic!("the node sent no message: {error}"),
-                Event::Incoming(_) | Event::Up { .. } | Event::Message { .. } => {}
+                Event::Incoming(_)
+                | Event::Up { .. }
+                | Event::Message { .. }
+                | Event::Drained { .. } => {}
             }
         }
     }

@@ -106,7 +106,7 @@ impl Node {
             LinkAction::Pause { link, until } => self.peers.handle_pause(link, until),
             LinkAction::Credit { link, .. } => self.peers.handle_credit(link),
             LinkAction::Close { link, reason } => self.handle_link_down(link, Some(reason)),
-            LinkAction::Send { .. } => {}
+            LinkAction::Send { .. } | LinkAction::Drain { .. } => {}
         }
         self.outputs.push_back(Output::Link(action));
     }

@@ -225,6 +225,9 @@ impl Node {
             Input::Work(chosen) => self.work(|work| work == chosen),
             Input::LinkUp { link, peer, address } => self.handle_link_up(link, peer, address),
             Input::LinkDown(link) => self.handle_link_down(link, None),
+            Input::LinkDrained(link) => {
+                self.peers.handle_drained(&mut self.outbox, self.clock.now, link);
+            }
             Input::Message(link, message) => self.handle_message(link, message),
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));

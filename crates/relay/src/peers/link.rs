@@ -10,7 +10,8 @@ use crate::budget::Budget;
 use crate::{Direction, Peer};
 
 // Silence is counted in ticks and not on the clock, so that a node that was itself paused or
-// stalled does not blame its peers.
+// stalled does not blame its peers. A busy node can tick and still leave a link unread, so silence
+// ends a link only once that has also been drained.
 
 /// Ticks of silence before a ping. A builder holds thousands of courier links, and reports its price on
 /// each after every block. So an idle courier waits longer than a block takes, and while all is well
@@ -19,7 +20,7 @@ const GOSSIP_QUIET_TICKS: u8 = 2;
 const COURIER_QUIET_TICKS: u8 = 75;
 const BUILDER_QUIET_TICKS: u8 = 240;
 /// Ticks between pings of a courier that is not being read. It gives up after 15 s of silence.
-const PAUSED_COURIER_TICKS: u64 = 5;
+const UNREAD_COURIER_TICKS: u64 = 5;
 /// Further ticks of silence before the link counts as dead.
 const ANSWER_TICKS: u8 = 5;
 /// Ticks that a connection may take to greet. Stops sockets that shake hands and then idle.
@@ -91,13 +92,6 @@ pub(super) struct Link {
     next_measurement: Moment,
 }
 
-/// What a link needs at a tick.
-pub(super) enum Pulse {
-    Fine,
-    Send(PeerMessage),
-    Dead,
-}
-
 impl Link {
     pub(super) fn new(peer: Peer, stage: Stage, role: Role, now: Moment) -> Self {
         Self {
@@ -141,30 +135,38 @@ impl Link {
         }
     }
 
-    pub(super) fn tick(&mut self, now: Moment, rng: &mut impl Rng) -> Pulse {
+    /// Returns a ping, if one is due.
+    pub(super) fn tick(&mut self, now: Moment, rng: &mut impl Rng) -> Option<PeerMessage> {
         self.answers = 0;
-        if self.paused_until > now {
+        let is_due = if self.paused_until > now || self.is_overdue(now) {
             // We are not reading its pings, so it must hear from us some other way. A courier is
             // patient, and there may be thousands, so they are spread over several ticks.
             let turn = self.info.peer.link.0 + now.as_micros() / 1_000_000;
-            let is_due = self.role != Role::Courier || turn.is_multiple_of(PAUSED_COURIER_TICKS);
-            return if is_due { Pulse::Send(self.ping(now, rng)) } else { Pulse::Fine };
-        }
-        self.silent_ticks = self.silent_ticks.saturating_add(1);
-        let (quiet, is_unmeasured) = match (self.info.peer.purpose, self.info.peer.direction) {
-            (Purpose::Gossip, _) => (GOSSIP_QUIET_TICKS, self.next_measurement <= now),
-            (_, Direction::Outbound) => (COURIER_QUIET_TICKS, false),
-            (_, Direction::Inbound) => (BUILDER_QUIET_TICKS, false),
+            self.role != Role::Courier || turn.is_multiple_of(UNREAD_COURIER_TICKS)
+        } else {
+            self.silent_ticks = self.silent_ticks.saturating_add(1);
+            self.silent_ticks == self.quiet_ticks() + 1
+                || self.info.peer.purpose == Purpose::Gossip && self.next_measurement <= now
         };
-        match self.stage {
+        (is_due && self.stage == Stage::Up).then(|| self.ping(now, rng))
+    }
+
+    /// Whether it has brought nothing for too long. It is dead unless something of it waits to be read.
+    pub(super) fn is_overdue(&self, now: Moment) -> bool {
+        let patience = match self.stage {
             // The transport ends a dial that takes too long.
-            Stage::Dialling => Pulse::Fine,
-            Stage::Greeting if self.silent_ticks > GREETING_TICKS => Pulse::Dead,
-            Stage::Up if self.silent_ticks > quiet + ANSWER_TICKS => Pulse::Dead,
-            Stage::Up if self.silent_ticks == quiet + 1 || is_unmeasured => {
-                Pulse::Send(self.ping(now, rng))
-            }
-            Stage::Greeting | Stage::Up => Pulse::Fine,
+            Stage::Dialling => return false,
+            Stage::Greeting => GREETING_TICKS,
+            Stage::Up => self.quiet_ticks() + ANSWER_TICKS,
+        };
+        self.silent_ticks > patience && self.paused_until <= now
+    }
+
+    fn quiet_ticks(&self) -> u8 {
+        match (self.info.peer.purpose, self.info.peer.direction) {
+            (Purpose::Gossip, _) => GOSSIP_QUIET_TICKS,
+            (_, Direction::Outbound) => COURIER_QUIET_TICKS,
+            (_, Direction::Inbound) => BUILDER_QUIET_TICKS,
         }
     }
 }

@@ -39,7 +39,7 @@ use self::bans::Bans;
 use self::book::{AddressBook, Evidence};
 pub use self::eviction::EvictionOrder;
 pub use self::link::PeerInfo;
-use self::link::{Link, Pulse, Role, Stage};
+use self::link::{Link, Role, Stage};
 pub use self::manual::{MAX_ADDED, PeerCommand, PeerCommandError};
 use self::outbound::Dialer;
 pub use self::settings::{MAX_GOSSIP_LINKS, MAX_OUTBOUND, Membership, Network, Settings};
@@ -153,6 +153,13 @@ impl Peers {
     pub fn handle_pause(&mut self, link: LinkId, until: Moment) {
         if let Some(link) = self.links.link_mut(link) {
             link.paused_until = until;
+        }
+    }
+
+    /// A link has [nothing left to read](crate::LinkAction::Drain), so its silence is the peer's own.
+    pub fn handle_drained(&self, out: &mut Outbox, now: Moment, id: LinkId) {
+        if self.links.link(id).is_some_and(|link| link.is_overdue(now)) {
+            out.close(id, CloseReason::Unwanted("the peer is silent"));
         }
     }
 
@@ -340,12 +347,11 @@ impl Peers {
             if link.stage == Stage::Up && purpose == Purpose::Gossip {
                 link.usefulness = usefulness(id);
             }
-            match link.tick(now, &mut self.rng) {
-                Pulse::Fine => {}
-                Pulse::Send(message) => out.send(id, message),
-                Pulse::Dead => {
-                    out.close(id, CloseReason::Unwanted("the peer is silent"));
-                }
+            if let Some(ping) = link.tick(now, &mut self.rng) {
+                out.send(id, ping);
+            }
+            if link.is_overdue(now) {
+                out.drain(id);
             }
         }
         self.unvisited = { links }.next().map(|link| link.info.peer.link);

@@ -39,6 +39,15 @@ fn dial_itself_as(is_builder: bool, runtime: &Arc<Runtime>) -> Links {
     Links::new(transport, runtime.clone())
 }
 
+/// Gives the most urgent class of work that waits one turn.
+fn next_event(links: &mut Links) -> Option<(Event, Work)> {
+    links.flush();
+    links.look();
+    let waiting = links.waiting();
+    let work = Work::ALL.into_iter().find(|work| waiting[*work as usize])?;
+    Some((links.next_event(work)?, work))
+}
+
 fn hello(purpose: Purpose) -> Message {
     let hello = Hello { version: VERSION, network: 1, purpose, listen_port: 0, insists: false };
     PeerMessage::Hello(hello).into()
@@ -52,23 +61,16 @@ fn what_a_builder_passes_on_patiently_takes_no_turn_from_the_rescues() {
     let (mut links, mut received) = (dial_itself_as(true, &runtime), Vec::new());
     while received.len() < 11 {
         assert!(links.now() < Moment::START + PATIENCE, "it is stuck after {received:?}");
-        links.flush();
-        links.look();
-        let waiting = links.waiting();
-        let Some(work) = Work::ALL.into_iter().find(|work| waiting[*work as usize]) else {
-            continue;
-        };
+        let Some((event, work)) = next_event(&mut links) else { continue };
         let mut messages = Vec::new();
-        match links.next_event(work) {
-            Some(Event::Incoming(incoming)) => links.accept(inbound, incoming),
-            Some(Event::Up { link, .. }) if link == outbound => {
-                messages.push(hello(Purpose::Courier))
-            }
-            Some(Event::Message { message: Message::Peer(_), .. }) => {
+        match event {
+            Event::Incoming(incoming) => links.accept(inbound, incoming),
+            Event::Up { link, .. } if link == outbound => messages.push(hello(Purpose::Courier)),
+            Event::Message { message: Message::Peer(_), .. } => {
                 messages = vec![Request::patient(1, body.clone()).into(); 10];
                 messages.push(Request::urgent(1, body.clone()).into());
             }
-            Some(Event::Message { message, .. }) => received.push((message.is_express(), work)),
+            Event::Message { message, .. } => received.push((message.is_express(), work)),
             _ => {}
         }
         messages
@@ -170,4 +172,41 @@ fn no_message_is_lost_or_overtaken_while_the_links_change_threads() {
     }
     links.set_thread(true);
     assert!(links.total_traffic().received_bytes > u64::from(MESSAGES));
+}
+
+/// The inbound end is a stranger's gossip link, and the outbound end is read ahead.
+#[test]
+fn a_link_is_reported_as_drained_only_once_all_its_messages_are_taken() {
+    for (has_thread, [reader, writer]) in
+        [false, true].into_iter().flat_map(|it| [(it, LINKS), (it, [LINKS[1], LINKS[0]])])
+    {
+        let runtime = runtime();
+        let _entered = runtime.enter();
+        let (mut links, mut greetings, mut pings) = (dial_itself(&runtime), 0, 0);
+        links.set_thread(has_thread);
+        loop {
+            assert!(links.now() < Moment::START + PATIENCE, "it is stuck at {pings}");
+            let mut messages = Vec::new();
+            match next_event(&mut links) {
+                Some((Event::Incoming(incoming), _)) => links.accept(LINKS[1], incoming),
+                Some((Event::Up { link, .. }, _)) => messages.push((link, hello(Purpose::Gossip))),
+                Some((Event::Message { .. }, _)) if greetings < 2 => {
+                    greetings += 1;
+                    // They share one record, so all have come once the first has.
+                    messages = vec![(writer, PeerMessage::Ping(0).into()); 100 * (greetings - 1)];
+                }
+                Some((Event::Message { .. }, _)) => {
+                    pings += 1;
+                    links.apply(LinkAction::Drain { link: reader });
+                }
+                Some((Event::Drained { link }, _)) => {
+                    break assert_eq!((link, pings), (reader, 100));
+                }
+                other => assert!(other.is_none(), "{other:?}"),
+            }
+            for (link, message) in messages {
+                links.apply(LinkAction::Send { link, message });
+            }
+        }
+    }
 }

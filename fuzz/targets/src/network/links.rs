@@ -32,6 +32,8 @@ pub(super) struct Link {
     pub said: VecDeque<Message>,
     /// The other end has hung up. This one learns so after its last message.
     is_closing: bool,
+    /// Whether its node waits to hear that it has nothing to read.
+    is_doubted: bool,
     /// Whether the fuzzer has changed what either end heard.
     is_tampered: bool,
 }
@@ -59,6 +61,9 @@ impl World {
             }
             // What was already read may still arrive, so a pause promises the node nothing.
             LinkAction::Pause { .. } | LinkAction::Credit { .. } => {}
+            LinkAction::Drain { link } => {
+                self.links.entry(End { host, link }).and_modify(|link| link.is_doubted = true);
+            }
             LinkAction::Close { link, reason } => {
                 let end = End { host, link };
                 let is_honest = self.links.get(&end).is_some_and(|it| !it.is_tampered);
@@ -185,6 +190,8 @@ impl World {
         } else if link.is_closing {
             self.links.remove(&end);
             Input::LinkDown(end.link)
+        } else if std::mem::take(&mut link.is_doubted) {
+            Input::LinkDrained(end.link)
         } else {
             return false;
         };

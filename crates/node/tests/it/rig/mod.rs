@@ -425,6 +425,7 @@ impl Rig {
             LinkAction::Pause { link, .. } => {
                 self.pauses_of_hosts += usize::from(self.links.contains_key(&(host, link)));
             }
+            LinkAction::Drain { link } => self.inbox.push_back((host, Input::LinkDrained(link))),
             LinkAction::Credit { .. } => {}
         }
     }

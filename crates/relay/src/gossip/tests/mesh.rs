@@ -290,7 +290,7 @@ impl Mesh {
                     self.pause_ends.insert((index, link.0 as usize), until);
                 }
                 LinkAction::Close { link, reason } => self.close(index, link, reason),
-                LinkAction::Dial { .. } | LinkAction::Credit { .. } => {}
+                LinkAction::Dial { .. } | LinkAction::Credit { .. } | LinkAction::Drain { .. } => {}
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod net;
 mod slots;
+mod unread;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -287,7 +288,9 @@ fn a_silent_courier_is_dropped_after_four_minutes() {
         let now = Moment::START + second * SECOND;
         endpoint.peers.handle_timeout(&mut endpoint.out, now, |_| 0);
         while let Some(action) = endpoint.out.poll() {
-            if let crate::LinkAction::Close { link, reason } = action {
+            if let crate::LinkAction::Drain { link } = action {
+                endpoint.peers.handle_drained(&mut endpoint.out, now, link);
+            } else if let crate::LinkAction::Close { link, reason } = action {
                 endpoint.peers.handle_link_down(now, link, Some(reason));
                 closed.push((link, second));
             }

@@ -145,6 +145,9 @@ impl Net {
                     peers.handle_link_down(self.now, link, Some(reason));
                     self.hang_up(node, link);
                 }
+                LinkAction::Drain { link } => {
+                    peers.handle_drained(&mut self.nodes[node].out, self.now, link);
+                }
                 other => panic!("{other:?}"),
             }
         }

@@ -144,6 +144,12 @@ impl Host {
                 self.send(link, Ok(message), bytes, world);
             }
             LinkAction::Credit { link, fee_sat } => self.credit(link, fee_sat),
+            LinkAction::Drain { link } => {
+                let wire = self.links.wires.get(&link);
+                if wire.is_some_and(|wire| wire.frames_coming == 0 && wire.unread.is_empty()) {
+                    self.schedule_input(self.now, Input::LinkDrained(link));
+                }
+            }
             LinkAction::Pause { link, until } => {
                 if let Some(wire) = self.links.wires.get_mut(&link) {
                     wire.paused_until = until;
