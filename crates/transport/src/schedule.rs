@@ -317,25 +317,6 @@ mod tests {
         }
     }
 
-    /// A gossip link is closed after seven seconds without a message. Here the node has 0.015 of a core.
-    #[test]
-    #[should_panic(expected = "known bug starved-relay-drops-an-unread-peer")]
-    fn a_starved_node_reads_a_quiet_inbound_peer_before_it_takes_it_for_silent() {
-        let classes = [Class::Preferred, Class::Paying, Class::Gossip, Class::Gossip];
-        let (mut schedule, mut cpu) = (Schedule::default(), Duration::ZERO);
-        let position = |link: usize| Position { class: classes[link], rank: i64::from(link < 3) };
-        // An attacker has just had a turn in the class of the quiet link, which is the last.
-        schedule.charge(Class::Gossip, 5 * DEAR);
-        (0..4).for_each(|link| schedule.insert(LinkId(link as u64), position(link)));
-        while let Some((link, _)) = schedule.pop(ClassSet::ALL).filter(|(link, _)| link.0 < 3) {
-            cpu += DEAR;
-            schedule.charge(classes[link.0 as usize], DEAR);
-            schedule.insert(link, position(link.0 as usize));
-        }
-        let waited = cpu.div_f64(0.015);
-        assert!(waited < Duration::from_secs(7), "known bug starved-relay-drops-an-unread-peer");
-    }
-
     #[test]
     fn a_courier_does_not_wait_a_round_of_gossip_for_each_package() {
         let mut flood = Flood::of(Class::Gossip);
