@@ -72,6 +72,14 @@ def group_of(members):
     return "[group]\nmembers = " + json.dumps([f"{it.id}@127.0.0.1:{it.port}" for it in members]) + "\n"
 
 
+def starts_alone(member, builder):
+    """Starts it without its `[group]`. It may refuse, if it says what is missing."""
+    member.start(addnode=[builder])
+    wait(lambda: member.height() is not None or member.process.poll() is not None, f"{member.name} to start", 40)
+    need(member.process.poll() is None or "[group]" in member.log().splitlines()[-1], f"it ended: {member.log()[-300:]}")
+    return member.process.poll() is None
+
+
 def leader(members):
     def find():
         with suppress(OSError, RpcError):
@@ -231,9 +239,9 @@ def member_that_ran_alone_keeps_what_it_acknowledged():
         up(odd.start(addnode=[builder], settings=group_of(members)))
         need(state(leader(members), early) == "pooled", "the control, a plain restart, lost a record")
         odd.stop()
-        odd.start(addnode=[builder])
-        if not happens(lambda: odd.height() is not None, 20):
-            return
+        if not starts_alone(odd, builder):
+            up(odd.start(addnode=[builder], settings=group_of(members)))
+            return promise(happens(lambda: [state(odd, early), state(odd, disarmed)] == ["pooled", "armed"], 10), "the refusal cost a record")
         missed = pay(leader([it for it in members if it is not odd]), 3)
         denial = state(odd, missed), odd.health()[0]
         own, (_, justice) = pay(odd, 1), arm(odd, 2)
@@ -306,16 +314,20 @@ def regrouping_revives_nothing():
             need(head.submitladder([parent.hex], [it.hex for it in rungs], 12)["package_msg"] == "success", "no ladder")
             kept, (funding, disarmed) = pay(head, 0), arm(head, 5)
             [it.stop() for it in members]
-            for it in [it.start(addnode=[builder]) for it in members]:
-                up(it).abandonpackage(parent.txid)
+            alone = [it for it in members if starts_alone(it, builder)]
+            for it in alone:
+                it.abandonpackage(parent.txid)
                 it.abandonarmed(funding)
-            [it.stop() for it in members]
+                it.stop()
             need(builder.holds(rungs[0]), "the ladder had climbed already")
             for it in members:
-                if deletes_log:
+                if deletes_log and it in alone:
                     shutil.rmtree(it.data / "group", ignore_errors=True)
                 it.start(addnode=[builder], settings=group_of(members))
             head = leader(members)
+            if not alone:
+                wait(lambda: all(state(it, coin(99)) == -5 for it in members), "every member to be sure")
+                head.abandonpackage(parent.txid), head.abandonarmed(funding)
             seen = [state(head, tx) for tx in (kept, parent, disarmed)]
             [builder.block() for _ in range(11)]
             climbed = happens(lambda: builder.holds(rungs[1]), 3)
@@ -333,8 +345,8 @@ def member_that_ran_alone_revives_nothing():
             dropped, (funding, disarmed), _ = pay(head, 0), arm(head, 5), head.watchoutpoints([outpoint])
             odd = next(it for it in members if it is not head)
             odd.stop()
-            if runs_alone:
-                up(odd.start(addnode=[builder])).stop()
+            if runs_alone and starts_alone(odd, builder):
+                odd.stop()
             for end in lambda: head.abandonpackage(dropped.txid), lambda: head.abandonarmed(funding), lambda: head.unwatchoutpoints([outpoint]):
                 with suppress(RpcError):
                     end()
