@@ -1,28 +1,26 @@
 # member-ignores-a-restarted-members-log
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data
 - **Found by:** the independent test of the fixes of groups and gateways
 - **Cases:** `member_that_hears_a_longer_log_shows_no_rung_of_an_ended_ladder`
-- **Tests:** none
+- **Tests:** `a_member_leaves_the_group_s_records_to_a_restarted_one_that_has_applied_more`, `a_member_leaves_nothing_to_a_restarted_one_that_cannot_act`, `member_that_hears_a_longer_log_shows_no_rung_of_an_ended_ladder`
 
-## Known issue
+## How it showed
 
-If two members restart while the third is down, one that is behind pays the top rung of a ladder that the other knows has ended.
-
-## Conditions
-
-A follower is down while a package of 1,500 sat replaces a ladder. The leader dies, and both followers are started, so the group has no leader. The one that is behind lists the other in `getgroupinfo`, as linked and with more applied. Near the deadline it shows the top rung of 1,024,000 sat all the same. The builder keeps 1,500 sat if both had seen the package.
-
-It is a form of [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) that takes a fault at every member. The member has neither caught up nor any reason to think that it is alone. 5c6418f6 does the same.
+A follower was down while a package of 1,500 sat replaced a ladder. The leader died, and both followers were started, so the group had no leader. The one that was behind listed the other as linked and with more applied. Near the deadline it showed the top rung of 1,024,000 sat all the same.
 
 ## Cause
 
-`is_relieved` in `crates/group/src/member/doubting.rs` yields only to a member whose merit is `Fit`. One that has restarted is `Unable` until it meets a leader (`merit` in `member/leading.rs`), although it meets deadlines itself after 2 s.
+A member left the group's records only to one whose merit was `Fit`. One that has restarted is `Unable` until it meets a leader, although it meets deadlines after 2 s. So is one whose log takes no writes.
 
-## Cure
+## Fix
 
-Have a member report whether it acts on its records, apart from whether it could lead, and yield by that.
+Whether a member acts is told apart from whether it could lead. One that cannot lead, but is ready, hears the builders and can read its records, says so to each member that has no leader. That one leaves the shared records to it if it has applied more, and at least all that this one's log holds. The word lasts half a second, and ends with the link.
 
-That needs a new field or message, which a member of 5c6418f6 cannot read, so it must not be sent to one during an upgrade. Yielding by the present report was rejected by reasoning: it does not say whether a restarted member is ready, so a deadline could be left to one that never climbs.
+A new field or kind of message would make a member of 5c6418f6 close the link, in the middle of an election. So the word is an empty note, which by reading such a member ignores unless it leads. Yielding by the old report alone was rejected: a deadline could be left to a member that is not ready.
+
+## Cost
+
+Two bytes with each greeting while there is no leader. A member still acts by itself if it holds entries beyond what the other has applied, or if the other is of 5c6418f6.

@@ -1,22 +1,28 @@
 # old-resumption-makes-a-lost-log-look-diverged
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** lost data
 - **Found by:** the independent test of groups
-- **Cases:** `lost_log_revives_nothing_in_a_group_that_was_once_resumed`
-- **Tests:** none
-
-## Known issue
-
-In a group that was once resumed, a member that loses its log can bring back a watch that was removed.
+- **Cases:** `lost_log_revives_nothing_in_a_group_that_was_once_resumed`, `lost_log_is_no_divergence_in_a_group_that_was_once_resumed`
+- **Tests:** `a_lost_or_old_log_is_no_divergence_in_a_group_that_was_once_resumed`, `lost_log_is_no_divergence_in_a_group_that_was_once_resumed`
 
 ## How it showed
 
-- **Steps:** Call `resumegroup` once, and let all three be well again. Watch an outpoint. Save 2.4 MB, so that the log is compacted. Stop a follower, and unwatch the outpoint. Delete that member's `group/`, as the node itself does if it is damaged. Start it.
-- **Expected:** Nothing is watched, as in a group that was never resumed.
-- **Got:** The outpoint is watched again. The member logs "handing in entries that the group was resumed without".
+A group had once been resumed, and was well again. A follower was stopped, an outpoint was unwatched, and the follower started without its `group/`. The outpoint was watched again.
+
+Tombstones for watches later hid that. The member still took every record since the resumption out of the log and handed it in, so no read was sure meanwhile. By reading, it also showed those records while it was behind, and brought back any whose tombstone had gone.
 
 ## Cause
 
-An empty log counts as of the first era. The records are past that era's end, so all since the resumption passes for lost (`crates/group/src/member/returning.rs:81`). The member hands in its stale rows (`crates/saved/src/watch/adoption.rs:111`). Lines are those of 5c6418f6.
+Only the log knew the era of a member's records, and an empty log is of the first era. Records beyond that era's end looked like commits that the resumed group had lost.
+
+## Fix
+
+The records keep their era beside their index, in the same write. A member compares whichever is later, the log's era or the records'. A log of an earlier era than the records is an old copy, and is given up at the start. That also covers a kill between a snapshot's last piece and the log's next write.
+
+Asking the others whether this member had entered the era would have needed no new bytes. But `markcomplete` gives that word for a silent member, whose records may really differ.
+
+## Cost
+
+Eight more bytes in one stored value, only in a group that was resumed. A member that was resumed under an earlier program gets them with its next entry.

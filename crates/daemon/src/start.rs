@@ -72,10 +72,10 @@ fn serve(
     let (storage, mut disk) =
         Storage::open(&config.node.datadir, has_limit && !config.is_builder(), handle.clone())?;
     disk.is_new_network |= config.is_new_network;
-    let mut group_log = None;
-    if !config.node.group.members.is_empty() {
-        let (store, log) = GroupLog::open(&config.node.datadir)?;
-        (group_log, disk.log) = (Some(store), log);
+    let (group_log, log) = GroupLog::open(&config.node.datadir)?;
+    disk.log = log;
+    if config.node.group.members.is_empty() {
+        disk.check_may_run_alone()?;
     }
     let hosts = Arc::new(Hosts { names: Names::default(), bans: Bans::load(storage.dir()) });
     config.addresses().try_for_each(|node| hosts.names.insert(&node, Origin::File))?;
@@ -94,6 +94,8 @@ fn serve(
     let mut node = Node::new(settings, disk, seed, clock_at(transport.now()))?;
     node.set_verifying_threads(verifying_threads());
     storage.bind_to(config.network.network().id, &node)?;
+    let mut group_log = Some(group_log);
+    group_log.take_if(|_| node.group().is_none()).into_iter().for_each(GroupLog::discard);
     if config.is_new_network && config.is_builder() {
         storage.note_new_network(&node);
     }

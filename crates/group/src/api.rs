@@ -34,6 +34,15 @@ impl Default for LogLimits {
     }
 }
 
+/// How far a state has got. It keeps this on its own disk, in step with its contents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Applied {
+    /// That of its last entry.
+    pub index: u64,
+    /// See [`Member::applied_era`](crate::Member::applied_era).
+    pub era: u64,
+}
+
 /// Something for the driver to do.
 #[derive(Debug)]
 pub enum Output {

@@ -37,6 +37,11 @@ pub struct DamagedLog {
 }
 
 impl StoredLog {
+    /// Whether its member has ever heard enough of the others to take part.
+    pub fn has_begun(&self) -> bool {
+        self.log.header.term > 0
+    }
+
     /// Takes the next key of the store, in order.
     pub fn take(&mut self, key: u64, bytes: &[u8]) -> Result<(), DamagedLog> {
         self.read(key, Reader::new(bytes)).map_err(|cause| DamagedLog { key, cause })

@@ -24,7 +24,11 @@ pub(crate) fn era_of(term: u64) -> u64 {
 }
 
 pub(crate) fn first_term_of_era(term: u64) -> u64 {
-    era_of(term) << TERM_BITS
+    first_term_in(era_of(term))
+}
+
+pub(crate) fn first_term_in(era: u64) -> u64 {
+    era << TERM_BITS
 }
 
 /// The first term of a later era. Two resumptions that do not know of each other must not pick the same.

@@ -43,8 +43,8 @@ mod tests;
 mod writer;
 
 pub use api::{
-    Divergence, Event, GroupId, LogLimits, LogWrite, NotLeader, Output, PieceRequest, Restraint,
-    Settings,
+    Applied, Divergence, Event, GroupId, LogLimits, LogWrite, NotLeader, Output, PieceRequest,
+    Restraint, Settings,
 };
 pub use bytes::Bytes;
 pub use disk::{DamagedLog, StoredLog};

@@ -106,6 +106,13 @@ impl Log {
         (self.header.base, self.header.commit) = (base, base.index);
     }
 
+    /// What is left of it without any entry, even those that it has dropped.
+    pub fn emptied(&self) -> Self {
+        let Header { group, term, vote, roster, .. } = self.header;
+        let header = Header { group, term, vote, roster, ..Header::default() };
+        Self { header, voters: self.voters.clone(), ..Self::default() }
+    }
+
     fn count_upto(&self, index: u64) -> usize {
         (index.saturating_sub(self.header.base.index) as usize).min(self.entries.len())
     }

@@ -49,6 +49,8 @@ pub(crate) enum Message {
     },
     /// Asks the leader to hand over to the sender, whose clients cannot reach it.
     Claim,
+    /// The sender cannot lead, and yet acts on its state. It has the form of an empty note, which 5c6418f6 ignores.
+    Acting,
 }
 
 /// Says where a member stands. It opens a session, and is the question and the answer of recovery.
@@ -129,6 +131,7 @@ impl Message {
                 write_position(bytes.u8(5), *after).list(entries, write_entry)
             }
             Self::Claim => bytes.u8(6),
+            Self::Acting => write_blob(bytes.u8(4), &[]),
         };
         bytes
     }
@@ -155,7 +158,10 @@ impl Message {
                 taken: reader.varint()?,
                 is_done: reader.flag()?,
             }),
-            4 => Self::Note(read_blob(&mut reader)?),
+            4 => match read_blob(&mut reader)? {
+                note if note.is_empty() => Self::Acting,
+                note => Self::Note(note),
+            },
             5 => {
                 let after = read_position(&mut reader)?;
                 Self::Lent { after, entries: read_entries(&mut reader, after.index)? }

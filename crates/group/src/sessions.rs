@@ -19,6 +19,7 @@ use ferro_wire::{Moment, NodeId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::fitness::Merit;
 use crate::log::{Header, Position};
 use crate::message::{Hello, Report};
 
@@ -53,6 +54,7 @@ pub(crate) struct Other {
     refused_run: u64,
     best_last: Position,
     heard_until: Moment,
+    acts_until: Moment,
     greet_at: Moment,
 }
 
@@ -87,6 +89,7 @@ impl Sessions {
             refused_run: 0,
             best_last: Position::default(),
             heard_until: Moment::START,
+            acts_until: Moment::START,
             greet_at: Moment::START,
         };
         Self {
@@ -123,6 +126,14 @@ impl Sessions {
     /// The members that are there now, with what each last said.
     pub fn heard(&self, now: Moment) -> impl Iterator<Item = (NodeId, Report)> {
         self.others.iter().filter_map(move |other| Some((other.id, other.report_at(now)?)))
+    }
+
+    /// Those of them that act on their states, unless one that knows better does.
+    pub fn acting(&self, now: Moment) -> impl Iterator<Item = Report> {
+        let acts = move |other: &Other| {
+            other.report_at(now).filter(|it| it.merit >= Merit::Fit || now < other.acts_until)
+        };
+        self.others.iter().filter_map(acts)
     }
 
     pub fn majority(&self) -> usize {
@@ -190,18 +201,20 @@ impl Sessions {
         echo == self.challenge && hello.is_some_and(|hello| hello.epoch == epoch)
     }
 
+    pub fn handle_acting(&mut self, id: NodeId, now: Moment) {
+        self.change(id, |other| other.acts_until = now + SILENT_AFTER);
+    }
+
     pub fn handle_link_down(&mut self, id: NodeId) {
-        self.others
-            .iter_mut()
-            .filter(|other| other.id == id)
-            .for_each(|other| other.heard_until = Moment::START);
+        self.change(id, |other| other.heard_until = Moment::START);
     }
 
     pub fn greet(&mut self, id: NodeId) {
-        self.others
-            .iter_mut()
-            .filter(|other| other.id == id)
-            .for_each(|other| other.greet_at = Moment::START);
+        self.change(id, |other| other.greet_at = Moment::START);
+    }
+
+    fn change(&mut self, id: NodeId, change: impl FnMut(&mut Other)) {
+        self.others.iter_mut().filter(|other| other.id == id).for_each(change);
     }
 
     pub fn greet_all(&mut self) {

@@ -12,7 +12,7 @@ use ferro_wire::Moment;
 use super::record::Premise;
 use super::watch::{WatchChange, after_some_effect};
 use super::{Context, Request, Saved, Sequence};
-use crate::{CallId, Ending, Reply, Routing};
+use crate::{CallId, Ending, Reply, Routing, StorageError};
 
 const TOMBSTONES_AT_ONCE: usize = 256;
 
@@ -87,15 +87,15 @@ impl Saved {
 
     /// Ends what this member alone has fired of the rows that an entry has just abandoned. Their tombstones may never
     /// come, if the leader has died.
-    pub(super) fn end_late_firings(&mut self) {
+    pub(super) fn end_late_firings(&mut self) -> Result<(), StorageError> {
         for (txids, stamp) in self.watcher.just_abandoned() {
             let catalog = &self.reconciler.records.catalog;
             let found = txids.iter().flat_map(|txid| catalog.find(Subject::Tx(*txid)));
             let fired = found.filter(|(_, entry)| entry.was_armed && entry.is_parked());
             for slot in BTreeSet::from_iter(fired.map(|(slot, _)| slot)) {
                 // Another row may have some of the same transactions.
-                if let Ok(record) = self.reconciler.records.get(slot)
-                    && record.names().all(|name| txids.contains(&name))
+                let record = self.reconciler.records.get(slot)?;
+                if record.names().all(|name| txids.contains(&name))
                     && (record.names().count() == txids.len()
                         || record.is_remainder && record.called_at() == *stamp)
                 {
@@ -103,6 +103,7 @@ impl Saved {
                 }
             }
         }
+        Ok(())
     }
 
     /// Begins the next stage of each call that is due.

@@ -27,7 +27,7 @@ impl Saved {
             return Ok(());
         }
         // The watcher's entries can be kept only by applying them.
-        let applied = self.applied();
+        let applied = self.applied().index;
         let shared = undo_after.unwrap_or(applied);
         let mut entries = (shared.max(applied) + 1..).zip(unapplied);
         (entries.try_for_each(|(index, entry)| self.apply(index, entry, cx)))
@@ -37,7 +37,7 @@ impl Saved {
 
     /// Whether a start would find every record, and the same index.
     pub fn is_on_disk(&self) -> bool {
-        self.applied() == self.applied_on_disk()
+        self.applied().index == self.applied_on_disk()
             && !self.reconciler.records.store.has_unwritten_bodies()
     }
 

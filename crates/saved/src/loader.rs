@@ -36,6 +36,12 @@ pub enum LoadError {
         /// What is wrong with it.
         cause: WireError,
     },
+    /// They are shared with a group that the settings do not name.
+    #[error(
+        "this data directory is that of a group's member: give the node its [group] again. To leave \
+         the group, back up the member, and restore that to an empty node"
+    )]
+    OfMember,
 }
 
 struct Loader<'a> {
@@ -100,8 +106,7 @@ pub(super) fn load(
     Ok(next_serial.max(Serial(reader.position())))
 }
 
-/// Makes all that a node saved as a group's member its own, now that it runs alone. Those serials would
-/// mean other records in the next group that it joins.
+/// Makes the calls that a node parked its own, now that it has given up on a group that never formed.
 pub(super) fn leave_group(
     reconciler: &mut Reconciler,
     chain: &dyn ChainView,

@@ -1,20 +1,39 @@
 //! What a group's log tells the saved packages of its member. Each needs a context that has the log.
 
+use ferro_group::Applied;
 use ferro_wire::NodeId;
 
 use super::Saved;
 use super::calls::Calls;
 use super::context::Context;
+use super::disk::Store;
 use super::watch::CURSORS_END;
-use crate::StorageError;
+use crate::{LoadError, SavedReader, StorageError};
 
 /// Opens a piece of packages, whose own first byte could pass for the watcher's.
 const PACKAGES_FOLLOW: &[u8] = &[0];
 
 impl Saved {
-    /// The index of the last entry that has been applied.
-    pub fn applied(&self) -> u64 {
-        self.reconciler.records.store.applied()
+    /// The last entry that has been applied.
+    pub fn applied(&self) -> Applied {
+        let store = &self.reconciler.records.store;
+        Applied { index: store.applied(), era: store.applied_era }
+    }
+
+    /// Takes the era of the entry that is about to be applied.
+    pub fn set_applied_era(&mut self, era: u64) {
+        self.reconciler.records.store.applied_era = era;
+    }
+
+    /// Fails if these records are a member's, which `has_log` beside them or not. Alone it would deny what its
+    /// group has saved since, and the group would undo what it acknowledged.
+    pub fn check_may_run_alone(reader: &dyn SavedReader, has_log: bool) -> Result<(), LoadError> {
+        let is_members = match Store::read_applied(reader)? {
+            Some(applied) => applied.index > 0 || has_log,
+            // 5c6418f6 let a member run alone, and left its log behind.
+            None => has_log && reader.incomplete().is_some(),
+        };
+        if is_members { Err(LoadError::OfMember) } else { Ok(()) }
     }
 
     /// A call that knows of this index knows of every record that is here.
@@ -42,7 +61,7 @@ impl Saved {
         self.reconciler.records.catalog.has_records_from_before() || self.watcher.own_count() > 0
     }
 
-    /// Takes the next committed entry. If that fails, nothing has changed, and it must be given again.
+    /// Takes the next committed entry. If that fails, it must be given again.
     pub fn apply(
         &mut self,
         index: u64,
@@ -119,6 +138,6 @@ impl Saved {
     /// Returns whether an entry or a piece is the watcher's.
     fn give_to_watcher(&mut self, bytes: &[u8], cx: &Context<'_>) -> Result<bool, StorageError> {
         let applied = self.watcher.apply(bytes, &mut self.reconciler.records.store, cx.chain);
-        Ok(applied.transpose()?.inspect(|()| self.end_late_firings()).is_some())
+        applied.transpose()?.map_or(Ok(false), |()| self.end_late_firings().map(|()| true))
     }
 }

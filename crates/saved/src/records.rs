@@ -200,13 +200,16 @@ impl Records {
 
     /// Whether a member has parked a call that may supersede this record once it is adopted.
     pub(super) fn has_parked_bump(&self, slot: RecordSlot) -> bool {
-        let record = (self.catalog.stats().parked > 0).then(|| self.get(slot).ok());
-        let Some(record) = record.flatten() else { return false };
+        if self.catalog.stats().parked == 0 {
+            return false;
+        }
+        // A climb cannot be taken back, so what cannot be read counts as a bump.
+        let Ok(record) = self.get(slot) else { return true };
         let coins = record.submitted_txs().flat_map(Tx::outpoints);
         let rivals = coins.flat_map(|coin| self.catalog.find(Subject::Coin(coin)));
         let parked = rivals.filter(|(_, entry)| entry.is_in_doubt).map(|(slot, _)| slot);
-        let mut parked = BTreeSet::from_iter(parked).into_iter().flat_map(|slot| self.get(slot));
-        parked.any(|bump| supersedes(&bump, &record, |_| Some(0)))
+        let mut parked = BTreeSet::from_iter(parked).into_iter().map(|slot| self.get(slot).ok());
+        parked.any(|bump| bump.is_none_or(|bump| supersedes(&bump, &record, |_| Some(0))))
     }
 
     /// Adds ancestors to a record as far as there is room, and returns it as it is then. They may be

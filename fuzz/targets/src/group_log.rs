@@ -70,7 +70,8 @@ impl Past {
 
 fn start(me: NodeId, seed: [u8; 32]) -> Member {
     let settings = Settings { me, members: IDS.into(), limits: Default::default() };
-    let mut member = Member::new(settings, StoredLog::default(), 0, seed, Moment::START);
+    let mut member =
+        Member::new(settings, StoredLog::default(), Default::default(), seed, Moment::START);
     IDS.into_iter().filter(|other| *other != me).for_each(|other| member.handle_link_up(other));
     member
 }

@@ -9,6 +9,7 @@ use raft::{ProgressState, SnapshotStatus};
 use rand::Rng;
 
 use super::Member;
+use crate::eras::era_of;
 use crate::log::Position;
 use crate::message::{Hello, Message, Piece, PieceAck};
 use crate::refill::{Incoming, Outgoing};
@@ -124,7 +125,8 @@ impl Member {
         // Entries wait during a snapshot. One could bring back what a piece has removed.
         if let Some(refill) = self.incoming.as_mut().filter(|refill| !refill.is_applied) {
             if refill.poll_end() {
-                self.state.applied = refill.upto.index;
+                (self.state.applied, self.state.era) =
+                    (refill.upto.index, era_of(refill.upto.term));
                 self.sessions.greet(refill.from);
                 return Some(Event::Refilled(refill.upto.index));
             }
@@ -133,14 +135,10 @@ impl Member {
             return Some(Event::Piece(piece));
         }
         let index = self.state.applied + 1;
-        let data = self
-            .log()
-            .get(index)
-            .filter(|_| index <= self.raft.raft.raft_log.applied)?
-            .data
-            .clone();
-        self.state.applied = index;
-        Some(Event::Apply(index, data))
+        let log = &self.raft.raft.raft_log;
+        let entry = log.store.get(index).filter(|_| index <= log.applied)?;
+        (self.state.applied, self.state.era) = (index, era_of(entry.term));
+        Some(Event::Apply(index, entry.data.clone()))
     }
 
     pub(super) fn begin_refill(&mut self, to: NodeId, upto: Position) {

@@ -6,11 +6,13 @@
 
 use std::time::Duration;
 
-use ferro_wire::Moment;
+use ferro_wire::{Moment, NodeId};
 
 use super::Member;
 use crate::Restraint;
+use crate::eras::era_of;
 use crate::fitness::Merit;
+use crate::message::Message;
 
 /// How long a member that has started or woken waits for the others, or for more of the log.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -125,7 +127,7 @@ impl Member {
     pub(super) fn review_doubt(&mut self) {
         if self.is_sure() {
             (self.doubt.waits_until, self.doubt.relieved_until) = (self.now, self.now);
-        } else if !self.is_caught_up() && self.is_relieved() {
+        } else if !self.is_caught_up() && self.hears_one_in_step() {
             self.doubt.relieved_until = self.now + PATIENCE;
         }
         let restraint = self.restraint();
@@ -139,13 +141,30 @@ impl Member {
             && self.leader().is_some()
     }
 
-    /// Whether it hears a member that is fit to act, and is nearer to the log's end. That is an order, so
-    /// no two members leave the work to each other.
+    /// Tells a member without a leader what this one's merit does not: that it meets deadlines.
+    pub(super) fn offer_relief(&mut self, to: NodeId) {
+        let other = self.sessions.get(to).and_then(|other| other.report_at(self.now));
+        let has_state = self.state.retry_at.is_none() && !self.lacks_state();
+        if other.is_some_and(|other| !other.has_leader)
+            && self.merit() < Merit::Fit
+            && self.appraisal.merit(has_state && self.state.can_apply, self.now) >= Merit::Fit
+        {
+            self.sends.push_back((to, Message::Acting));
+        }
+    }
+
+    /// Whether it hears a member that acts, and is nearer to the log's end. That is an order, so no two members
+    /// leave the work to each other.
     fn is_relieved(&self) -> bool {
+        let (last, mut acting) = (self.last(), self.sessions.acting(self.now));
+        let least = last.index.max(self.state.applied + 1);
+        self.hears_one_in_step()
+            || self.leader().is_none()
+                && acting.any(|it| it.applied >= least && era_of(it.last.term) >= era_of(last.term))
+    }
+
+    fn hears_one_in_step(&self) -> bool {
         let mut fit = self.sessions.heard(self.now).filter(|(_, other)| other.merit >= Merit::Fit);
-        fit.any(|(id, other)| match self.leader() {
-            Some(leader) => id == leader,
-            None => other.has_leader || other.applied > self.last().index.max(self.state.applied),
-        })
+        fit.any(|(id, other)| self.leader().map_or(other.has_leader, |leader| id == leader))
     }
 }

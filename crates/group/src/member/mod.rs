@@ -18,6 +18,7 @@ use raft::{Config, RawNode, StateRole};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::eras::era_of;
 use crate::fitness::Appraisal;
 use crate::log::{Log, Position};
 use crate::message::{MAX_BODY_BYTES, Message};
@@ -27,7 +28,7 @@ use crate::recovery::Recovery;
 use crate::refill::{Incoming, Outgoing};
 use crate::sessions::{Sessions, raft_id};
 use crate::writer::Writer;
-use crate::{Fitness, LogLimits, Output, Settings, StoredLog};
+use crate::{Applied, Fitness, LogLimits, Output, Settings, StoredLog};
 use doubting::Doubt;
 use leading::Leadership;
 use returning::Return;
@@ -79,6 +80,7 @@ pub struct Member {
 struct State {
     /// It can be ahead of the log, if a snapshot reached the state's disk and not the log's.
     applied: u64,
+    era: u64,
     applied_on_disk: u64,
     can_apply: bool,
     /// When it is next given the event that it has [refused](Member::take_back).
@@ -92,7 +94,7 @@ impl Member {
     pub fn new(
         settings: Settings,
         stored: StoredLog,
-        applied: u64,
+        Applied { index: applied, era }: Applied,
         seed: [u8; 32],
         now: Moment,
     ) -> Self {
@@ -100,7 +102,12 @@ impl Member {
         members.sort_unstable();
         let StoredLog { mut log, dropped } = stored;
         log.voters = members.iter().copied().map(raft_id).collect();
-        let writer = Writer::new(&log, dropped);
+        let mut writer = Writer::new(&log, dropped);
+        // It is an old copy, and may end in entries that the group was resumed without.
+        if applied > 0 && era > era_of(log.last().term) {
+            writer.start_over(&log);
+            log = log.emptied();
+        }
         let (base, last) = (log.header.base.index, log.last().index);
         log.header.commit = log.header.commit.min(last).max(base);
         let (mut random, mut reads) = (ChaCha8Rng::from_seed(seed), Reads::default());
@@ -118,6 +125,7 @@ impl Member {
             random,
             state: State {
                 applied,
+                era,
                 applied_on_disk: applied,
                 can_apply: true,
                 retry_at: None,
@@ -196,6 +204,7 @@ impl Member {
         if let Some((to, hello)) =
             self.sessions.poll_hello(&self.raft.store().header, standing, self.now)
         {
+            self.offer_relief(to);
             return Some(Output::Send(to, Message::Hello(Box::new(hello)).encode()));
         }
         let write = self.writer.poll_write(self.raft.store(), self.now).map(Output::Write);

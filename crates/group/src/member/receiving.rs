@@ -31,6 +31,7 @@ impl Member {
             Message::Note(note) => self.take_note(from, note),
             Message::Lent { after, entries } => self.handle_lent(after, &entries),
             Message::Claim => self.handle_claim(from),
+            Message::Acting => self.sessions.handle_acting(from, self.now),
         }
         Ok(())
     }

@@ -9,8 +9,7 @@ use ferro_wire::NodeId;
 use rand::Rng;
 
 use super::{Member, raft_of};
-use crate::eras::{Position, era_of, new_era};
-use crate::log::{Header, Log};
+use crate::eras::{Position, era_of, first_term_in, new_era};
 use crate::roster::Roster;
 use crate::sessions::Other;
 use crate::{Divergence, Event, LeftOut, ResumeError};
@@ -38,6 +37,12 @@ impl Member {
         let term = new_era(term.max(self.term()), self.random.random());
         self.take_term(term);
         Ok(())
+    }
+
+    /// Stands for the last resumption before the entry that the state was last given, or is 0. Without its log,
+    /// only this tells whether a state is of the group's present era, or has commits that the group has lost.
+    pub fn applied_era(&self) -> u64 {
+        if self.state.applied > 0 { self.state.era } else { 0 }
     }
 
     /// Says that the state has on disk all that it has been told to keep.
@@ -90,7 +95,7 @@ impl Member {
 
     /// Whether `leader` may change this member's log or state in `term`.
     pub(super) fn may_follow(&mut self, leader: NodeId, term: u64) -> bool {
-        let last = self.last();
+        let last = self.last_known();
         if self.has_diverged() || term < self.term() || era_of(term) == era_of(last.term) {
             return !self.has_diverged();
         }
@@ -107,7 +112,9 @@ impl Member {
 
     pub(super) fn poll_divergence(&mut self) -> Option<Event> {
         let Return { end, stage } = self.returning?;
-        let shared = self.log().last_index_upto(end);
+        let is_of_other_era = self.applied_era() > era_of(end.term);
+        let is_unlogged = is_of_other_era && self.last_known() > self.last();
+        let shared = if is_unlogged { 0 } else { self.log().last_index_upto(end) };
         let starts_over = self.committed() > shared;
         let (stage, event) = match stage {
             Stage::Untold if self.may_feed_state() => {
@@ -122,6 +129,7 @@ impl Member {
             }
             Stage::Kept if !starts_over || self.start_over() => {
                 self.state.applied = self.state.applied_on_disk;
+                self.state.catches_up_at = Some(self.reads.issue());
                 (Stage::Done, None)
             }
             _ => return None,
@@ -134,16 +142,19 @@ impl Member {
         self.returning.iter_mut().for_each(|own| own.stage = Stage::Untold);
     }
 
+    /// The last entry of its log, or one that stands for the state's if that is of a later era.
+    fn last_known(&self) -> Position {
+        let applied =
+            Position { term: first_term_in(self.applied_era()), index: self.state.applied };
+        if applied.term > self.last().term { applied } else { self.last() }
+    }
+
     /// Gives up the log, unless that is being written. Returns whether it has.
     fn start_over(&mut self) -> bool {
         if !self.writer.start_over(self.raft.store()) {
             return false;
         }
-        let Header { group, term, vote, roster, .. } = self.log().header;
-        let mut log = Log::default();
-        log.header = Header { group, term, vote, roster, ..Header::default() };
-        log.voters.clone_from(&self.log().voters);
-        (self.raft, self.state.applied) = (raft_of(self.me, log), 0);
+        (self.raft, self.state.applied) = (raft_of(self.me, self.log().emptied()), 0);
         self.begin_run();
         true
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_wire::{Moment, NodeId, Reader, Writer};
 
-use crate::{Fitness, LogLimits, LogWrite, Member, PieceRequest, Settings, StoredLog};
+use crate::{Applied, Fitness, LogLimits, LogWrite, Member, PieceRequest, Settings, StoredLog};
 
 pub const FIT: Fitness =
     Fitness { is_ready: true, hears_outside: true, has_offered: true, work: 1 };
@@ -14,6 +14,7 @@ const RECORDS_PER_PIECE: usize = 3;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
     pub applied: u64,
+    pub era: u64,
     pub records: BTreeMap<u64, u64>,
 }
 
@@ -109,7 +110,7 @@ impl Machine {
         let mut member = Member::new(
             Settings { me: self.id, members, limits },
             stored,
-            state.applied,
+            Applied { index: state.applied, era: state.era },
             seed,
             now,
         );

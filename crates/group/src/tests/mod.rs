@@ -4,6 +4,7 @@ mod faults;
 mod lineage;
 mod machine;
 mod reading;
+mod restarts;
 mod scenes;
 mod stalls;
 mod world;

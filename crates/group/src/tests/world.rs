@@ -217,6 +217,7 @@ impl World {
             Event::Apply(index, entry) => {
                 if index > self.truth.applied {
                     self.truth.apply(index, &entry);
+                    self.truth.era = member.applied_era();
                     self.chosen.push(entry.clone());
                 }
                 assert_eq!(self.chosen[index as usize - 1], entry, "a committed entry was lost");
@@ -242,6 +243,7 @@ impl World {
             }
             Event::LeaderChanged | Event::Progress | Event::Note(..) => {}
         }
+        state.era = member.applied_era();
     }
 
     fn post(&mut self, from: usize, to: NodeId, bytes: Vec<u8>) {

@@ -7,7 +7,7 @@ mod log;
 
 use std::collections::VecDeque;
 
-use ferro_group::{Event, Fitness, LogLimits, Member, StoredLog};
+use ferro_group::{Applied, Event, Fitness, LogLimits, Member, StoredLog};
 use ferro_relay::Outbox;
 use ferro_relay::peers::Membership;
 use ferro_saved::Saved;
@@ -46,7 +46,7 @@ impl Group {
     pub(crate) fn new(
         GroupSettings { members, limits }: GroupSettings,
         me: &Membership,
-        (log, applied): (StoredLog, u64),
+        (log, applied): (StoredLog, Applied),
         seeds: &mut impl Rng,
         now: Moment,
     ) -> Option<Self> {
@@ -157,20 +157,22 @@ impl Group {
     }
 
     /// The log's next event for the saved packages, if they may be fed now.
-    pub(crate) fn poll_event(&mut self, saved: &Saved, may_feed: bool) -> Option<Event> {
+    pub(crate) fn poll_event(&mut self, saved: &mut Saved, may_feed: bool) -> Option<Event> {
         self.member.set_state(saved.applied_on_disk(), saved.can_apply());
         if self.member.has_diverged() && saved.is_on_disk() {
             self.member.handle_kept();
         }
         self.has_backlog = !may_feed;
-        if may_feed { self.member.poll_event() } else { None }
+        let event = may_feed.then(|| self.member.poll_event())?;
+        saved.set_applied_era(self.member.applied_era());
+        event
     }
 
     /// A member whose store was incomplete has started from nothing, so it is whole once it has caught up.
     pub(crate) fn has_completed(&mut self, saved: &Saved) -> bool {
         saved.incomplete().is_some()
             && self.member.is_caught_up()
-            && *self.whole_at.get_or_insert(saved.applied()) <= saved.applied_on_disk()
+            && *self.whole_at.get_or_insert(saved.applied().index) <= saved.applied_on_disk()
     }
 
     /// Passes on what the log wants sent and written, and answers the reads that may now be made.

@@ -15,8 +15,8 @@ impl Node {
     pub(super) fn feed_saved_from_log(&mut self) {
         let mut bytes = 0;
         while let Some(group) = &mut self.group
-            && let Some(event) =
-                group.poll_event(&self.saved, bytes < SLICE_BYTES && !self.chain.is_between_tips())
+            && let Some(event) = group
+                .poll_event(&mut self.saved, bytes < SLICE_BYTES && !self.chain.is_between_tips())
         {
             bytes += EVENT_BYTES + self.handle_log_event(event);
             // The next entry is judged by the pool as this one leaves it.

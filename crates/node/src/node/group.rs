@@ -2,9 +2,17 @@
 
 use ferro_group::{Fitness, GroupStatus, LeftOut, ResumeError};
 use ferro_relay::CloseReason;
+use ferro_saved::Saved;
 use ferro_wire::{LinkId, Message, Moment};
 
-use crate::{CallId, Node, Reply, SavedReply};
+use crate::{CallId, Disk, DiskError, Node, Reply, SavedReply};
+
+impl Disk {
+    /// Fails if this is the disk of a group's member. Call it before a node starts without a group.
+    pub fn check_may_run_alone(&self) -> Result<(), DiskError> {
+        Ok(Saved::check_may_run_alone(&*self.saved, self.log.has_begun())?)
+    }
+}
 
 impl Node {
     /// Where this node stands in its group, if it is in one.

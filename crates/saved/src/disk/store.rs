@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_wire::{Clock, Moment};
+use ferro_group::Applied;
+use ferro_wire::{Clock, Moment, Reader};
 
 use super::SavedReader;
 use super::format::{APPLIED_KEY, FIRST_SHARED_KEY};
@@ -55,6 +56,7 @@ pub(crate) struct Store {
     /// The last entry of a group's log that has been applied, and the last whose effects are on the disk.
     applied: u64,
     applied_on_disk: u64,
+    pub applied_era: u64,
     is_member: bool,
 }
 
@@ -86,6 +88,7 @@ impl Store {
             failed_unix_s: None,
             applied: 0,
             applied_on_disk: 0,
+            applied_era: 0,
             is_member: false,
         }
     }
@@ -93,10 +96,18 @@ impl Store {
     /// Makes it a member's, that goes on from the entry which the disk names. A disk that has lost records
     /// must be given all of them again.
     pub fn join_group(&mut self, is_whole: bool) -> Result<(), StorageError> {
-        let bytes = self.reader.get(APPLIED_KEY)?.filter(|_| is_whole);
-        self.applied = bytes.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes);
+        let applied = Self::read_applied(&*self.reader)?.filter(|_| is_whole).unwrap_or_default();
+        (self.applied, self.applied_era) = (applied.index, applied.era);
         (self.applied_on_disk, self.is_member) = (self.applied, true);
         Ok(())
+    }
+
+    /// How far the disk has got, if it is a member's.
+    pub fn read_applied(reader: &dyn SavedReader) -> Result<Option<Applied>, StorageError> {
+        Ok(reader.get(APPLIED_KEY)?.map(|bytes| {
+            let mut words = Reader::new(&bytes);
+            Applied { index: words.u64().unwrap_or(0), era: words.u64().unwrap_or(0) }
+        }))
     }
 
     pub fn applied(&self) -> u64 {
@@ -271,7 +282,8 @@ impl Store {
     }
 
     fn write_checkpoint(&mut self, now: Moment) {
-        let mark = (APPLIED_KEY, self.applied.to_le_bytes().into());
+        let words = [self.applied].into_iter().chain(Some(self.applied_era).filter(|era| *era > 0));
+        let mark = (APPLIED_KEY, words.flat_map(u64::to_le_bytes).collect());
         let puts = self.puts.iter().map(|(key, bytes)| (*key, bytes.clone())).chain([mark]);
         self.write_background(puts.collect(), self.deletions.iter().copied().collect(), now);
     }

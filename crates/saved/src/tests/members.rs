@@ -271,7 +271,7 @@ fn lost_entries_come_after_the_shared_ones_and_before_the_resumed_group_s() {
     let (bump, abandon) = (tx(2, 5_000), |tx: &Tx| Request::Abandon(tx.txid()));
     let run = |rig: &mut Rig, calls: Vec<Request>| {
         for call in calls {
-            rig.route(call, rig.saved.applied(), false);
+            rig.route(call, rig.saved.applied().index, false);
             rig.commit();
         }
     };
@@ -306,7 +306,7 @@ fn a_member_that_starts_alone_takes_its_records_into_the_next_group() {
     rig.restart();
     rig.settle();
     rig.join_new_group();
-    assert_eq!((rig.saved.applied(), rig.saved.stats().parked), (0, 1));
+    assert_eq!((rig.saved.applied().index, rig.saved.stats().parked), (0, 1));
     rig.send(&[&other]);
     rig.commit();
     rig.restart();
@@ -389,7 +389,7 @@ fn armed_records_that_a_resumed_group_has_lost_are_adopted_and_those_that_it_has
     [&lost, &lost_and_ended].into_iter().for_each(|tx| arm(&mut silent, tx));
     arm(&mut resumed, &new);
     for tx in [&ended, &lost_and_ended] {
-        resumed.answer_after(resumed.saved.applied(), Request::Abandon(tx.txid()));
+        resumed.answer_after(resumed.saved.applied().index, Request::Abandon(tx.txid()));
     }
 
     silent.lead(false);

@@ -151,7 +151,10 @@ impl Entry {
                 || replaced.remove(slot).is_none()
         });
         let endings = BTreeMap::from_iter(self.endings);
-        removals.abandoned.clear();
+        // A member is given an entry again if it could not end what those rows had fired.
+        if !replaced.is_empty() {
+            removals.abandoned.clear();
+        }
         for (slot, row) in replaced {
             if let Some((armed, ending)) = row.item.armed().zip(endings.get(&row.serial))
                 && !table.fired.contains(slot)

@@ -34,7 +34,7 @@ use entry::EntryBuilder;
 use error::Failure;
 pub use error::SavedError;
 use log::Log;
-use opening::{Opened, open_log, open_or_salvage_log, os_directory, salvage_log};
+use opening::{Opened, open_intact_log, open_or_salvage_log, os_directory, salvage_log};
 pub use reader::SavedReader;
 use reserve::Reserve;
 pub use salvage::Salvaged;
@@ -81,9 +81,10 @@ impl SavedStore {
     /// Opens or creates the store in the directory `path`.
     ///
     /// Every record is checked. A write that a crash cut short is dropped: nobody was told that it
-    /// was saved. Any other loss is [`SavedError::Damaged`].
+    /// was saved. Any other loss, such as a bad sector, is [`SavedError::Damaged`].
     pub fn open(path: &Path) -> Result<Self, SavedError> {
-        let open = || Self::start(Opened::Sound(open_log(os_directory(path)?, path)?), drop);
+        let open =
+            || Self::start(Opened::Sound(open_intact_log(|| os_directory(path), path)?), drop);
         open().map_err(|failure| failure.at(path))
     }
 

@@ -11,6 +11,7 @@ use super::salvage::{Remains, Salvaged};
 use super::segment::Segment;
 use super::upgrade::OldRemains;
 use super::{Record, upgrade};
+use crate::dir::is_shortage;
 
 /// What a start has made of a store.
 pub enum Opened {
@@ -35,6 +36,21 @@ pub fn open_log(dir: Box<dyn Directory>, path: &Path) -> Result<Log, Failure> {
         Log::create(&*dir)?;
     }
     Log::open(dir, path)
+}
+
+/// The same, and a bad sector counts as damage, although the system reports it like any failure.
+pub fn open_intact_log(
+    dir: impl Fn() -> io::Result<Box<dyn Directory>>,
+    path: &Path,
+) -> Result<Log, Failure> {
+    let is_disks =
+        |error: &io::Error| !is_shortage(error) && error.kind() != io::ErrorKind::PermissionDenied;
+    match open_log(dir()?, path) {
+        Err(Failure::Io(error)) if is_disks(&error) && Remains::find(&*dir()?)?.shows_damage() => {
+            Err(Failure::Damaged(error.to_string()))
+        }
+        opened => opened,
+    }
 }
 
 /// Salvages whatever keeps the log from opening, since the operator has asked for that.

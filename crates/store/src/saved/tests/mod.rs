@@ -9,6 +9,7 @@ mod shortages;
 use std::collections::BTreeMap;
 
 use self::disk::{Disk, Files};
+use super::opening::open_log;
 use super::*;
 
 /// A log on a [`Disk`], and what it has acknowledged.

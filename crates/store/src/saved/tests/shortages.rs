@@ -19,6 +19,22 @@ fn a_lack_of_descriptors_or_memory_fails_the_start_and_is_no_damage() {
 }
 
 #[test]
+fn a_store_that_must_be_intact_is_damaged_by_an_unreadable_file_and_not_by_a_shortage() {
+    let files = several_segments().disk.after_kill();
+    let failure = |spoil: &dyn Fn(&Disk)| {
+        let disk = Disk::holding(files.clone());
+        spoil(&disk);
+        open_intact_log(|| Ok(Box::new(disk.clone()) as _), Path::new("test")).unwrap_err()
+    };
+    for name in files.keys().filter(|name| *name != log::NOTE_FILE) {
+        assert!(matches!(failure(&|disk| disk.spoil_file(Some(name))), Failure::Damaged(_)));
+    }
+    for errno in [Errno::MFILE, Errno::NOMEM, Errno::ACCESS] {
+        assert!(matches!(failure(&|disk| disk.run_short(0, errno)), Failure::Io(_)), "{errno}");
+    }
+}
+
+#[test]
 fn a_full_disk_takes_endings_from_the_first_try_and_keeps_room_for_deletions() {
     let Fixture { disk, log, .. } = Fixture::new();
     disk.set_capacity(3 << 20);

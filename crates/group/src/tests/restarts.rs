@@ -1,0 +1,68 @@
+//! Members that start again with less than their group has.
+
+use super::machine::{Disk, FIT};
+use super::scenes::{SECOND, restart, working};
+use super::world::World;
+use crate::{Fitness, Restraint};
+
+#[test]
+fn a_lost_or_old_log_is_no_divergence_in_a_group_that_was_once_resumed() {
+    for seed in 0..12 {
+        let (mut world, at) = working(3, seed);
+        let old_log = world.machines[at[2]].disk.log.clone();
+        world.limits.compaction_entries = [4, 1_000][seed as usize / 2 % 2];
+        world.kill(at[2]);
+        restart(&mut world, at[1], None);
+        world.run_for(SECOND);
+        assert_eq!(world.member(at[1]).resume(), Ok(()));
+        world.heal_and_check();
+        (0..20).for_each(|_| assert!(world.commits_within(SECOND)));
+        world.run_for(SECOND);
+
+        let state = world.machines[at[2]].disk.state.clone();
+        let log = if seed % 2 == 0 { Default::default() } else { old_log };
+        restart(&mut world, at[2], Some(Disk { log, state }));
+        world.heal_and_check();
+        assert!(world.handed_in.is_empty(), "seed {seed}");
+    }
+}
+
+/// Two followers that have restarted beside a dead leader. The second has missed a commit.
+fn restarted_pair(seed: u64) -> (World, [usize; 2]) {
+    let (mut world, at) = working(3, seed);
+    world.kill(at[2]);
+    assert!(world.commits_within(SECOND));
+    world.run_for(SECOND);
+    at[..2].iter().for_each(|at| world.kill(*at));
+    world.start(at[2]);
+    world.run_for(SECOND / 2 * seed as u32);
+    world.start(at[1]);
+    (world, [at[1], at[2]])
+}
+
+#[test]
+fn a_member_leaves_the_group_s_records_to_a_restarted_one_that_has_applied_more() {
+    for seed in 0..4 {
+        let (mut world, [knowing, behind]) = restarted_pair(seed);
+        for _ in 0..1_000 {
+            world.step();
+            assert_ne!(world.member(behind).restraint(), Restraint::None, "seed {seed}");
+        }
+        assert_eq!(world.member(knowing).restraint(), Restraint::None);
+    }
+}
+
+#[test]
+fn a_member_leaves_nothing_to_a_restarted_one_that_cannot_act() {
+    let unfit = [Fitness { is_ready: false, ..FIT }, Fitness { hears_outside: false, ..FIT }];
+    for fitness in unfit.into_iter().map(Some).chain([None]) {
+        let (mut world, [knowing, behind]) = restarted_pair(0);
+        world.run_for(3 * SECOND);
+        match fitness {
+            Some(fitness) => world.member(knowing).set_fitness(fitness),
+            None => world.kill(knowing),
+        }
+        world.run_for(SECOND);
+        assert_eq!(world.member(behind).restraint(), Restraint::None, "{fitness:?}");
+    }
+}
