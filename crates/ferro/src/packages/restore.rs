@@ -10,6 +10,7 @@ use anyhow::ensure;
 use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::Origin;
 use ferro_rpc::client::Client;
+use ferro_rpc::info::NodeInfo;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -53,7 +54,7 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
     let first = lines.next().transpose()?.unwrap_or_default();
     let head = Head::read(&first);
     let options = json!({"store": true, "superseded": true, "brief": true, "limit": 1});
-    let Target { store, total } = list(client, options).await?;
+    let Target { store, total } = list(client, options.clone()).await?;
     // Only a snapshot counts armed records and watches.
     let snapshot = json!({"store": true, "snapshot": true, "brief": true, "limit": 1});
     let is_empty = total == 0 && list::<Target>(client, snapshot).await?.total == 0;
@@ -64,7 +65,9 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
     }
     let mut summary = import_all(client, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
-    let own = head.own_of(&store);
+    // What has been lost meanwhile may be some of these.
+    let now = list::<Target>(client, options).await?.store;
+    let own = head.own_of(&store).filter(|_| store.runs.is_empty() || now.includes(&store));
     if let Some(own) = own {
         let reply = call_each(client, "importpackage", &[[json!({"restored": own})]]).await?;
         reply.into_iter().try_for_each(|reply| reply.parse::<IgnoredAny>().map(drop))?;
@@ -72,8 +75,13 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
     if merges && !is_empty {
         summary += ". Some that were bumped or abandoned since the backup may be back";
     }
-    if !store.complete {
+    // Only its group can make a member complete. `markcomplete` would give up on a silent member's commits.
+    let is_lone = async || {
+        client.call::<NodeInfo>("getgroupinfo", ()).await.is_ok_and(|info| info.group.is_none())
+    };
+    if !now.complete {
         let is_marked = own.is_some_and(|own| own.complete)
+            && is_lone().await
             && client.call::<()>("markcomplete", ()).await.is_ok();
         if !is_marked {
             summary +=
