@@ -121,6 +121,26 @@ impl Builders {
             .is_some_and(|beat| then <= beat.tip_since && now < beat.tip_since + FRESH_FOR)
     }
 
+    /// The height that a builder is known to have had by `then`.
+    pub fn height_by(&self, builder: u16, then: Moment) -> u32 {
+        let is_known = |beat: &Heard| beat.tip_since <= then && beat.ready_until > Moment::START;
+        self.beats[usize::from(builder)].filter(is_known).map_or(0, |beat| beat.tip.height)
+    }
+
+    /// Those that have lately said that they are below this height.
+    pub fn below(&self, height: u32, now: Moment) -> BuilderSet {
+        self.those(|beat| now < beat.ready_until && beat.tip.height < height)
+    }
+
+    /// The least height that most of the running builders are not above. This node is above any, if it is one.
+    pub fn ceiling_of_most(&self, now: Moment) -> u32 {
+        let ready = self.beats.iter().flatten().filter(|beat| now < beat.ready_until);
+        let own = (self.own != 0).then_some(u32::MAX);
+        let mut heights = Vec::from_iter(ready.map(|beat| beat.tip.height).chain(own));
+        heights.sort_unstable();
+        heights.get(heights.len() / 2).copied().unwrap_or(0)
+    }
+
     /// Those whose floors have lately let this in, even if they no longer do.
     pub fn lately_taking(&self, priority: Priority, now: Moment) -> BuilderSet {
         self.others & !self.those(|beat| now < beat.ready_until && beat.low_floor.0 > priority)

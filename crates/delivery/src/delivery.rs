@@ -9,14 +9,14 @@ use ferro_relay::intake::{Origin, Verdict};
 use ferro_relay::peers::Membership;
 use ferro_relay::{Direction, Peer};
 use ferro_wire::carry::{CarryMessage, Path, Request, Statement};
-use ferro_wire::courier::{CourierMessage, ParcelId, builder_bit};
+use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, builder_bit};
 use ferro_wire::{LinkId, Message, Moment, Purpose};
 use rand::Rng;
 
 use crate::builders::Builders;
 use crate::carrier::{Carrier, Ways};
 use crate::sender::{Permissions, Sender, SenderStats};
-use crate::{BuilderRefusal, Contents, Context, Courier, Endpoint, News, Receipts, Settings};
+use crate::{BuilderRefusal, Contents, Context, Courier, Endpoint, News, Receipts, Settings, Tally};
 
 /// Takes one node's saved packages to the builders, and does its part for those of other nodes.
 pub struct Delivery {
@@ -263,6 +263,11 @@ impl Delivery {
     /// Takes the receipts that the parcels' owner will want to hear of, oldest first.
     pub fn take_news(&mut self) -> Vec<News> {
         std::mem::take(&mut self.sender.news)
+    }
+
+    /// The next package with new answers, and the builders whose refusals of it wait for their heartbeats.
+    pub fn poll_tally(&mut self, tip_height: u32, now: Moment) -> Option<(Tally, BuilderSet)> {
+        self.sender.poll_tally(tip_height, now)
     }
 
     /// What the builders have said about a parcel, as far as that still counts.

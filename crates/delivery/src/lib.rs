@@ -35,7 +35,7 @@ pub use courier::{Courier, CourierStats};
 pub use delivery::{Delivery, DeliveryStats};
 pub use endpoint::{Endpoint, EndpointStats, heavier_twin};
 pub use pieces::Pieces;
-pub use sender::{BuilderRefusal, News, Receipts, SenderStats};
+pub use sender::{BuilderRefusal, News, Receipts, SenderStats, Tally};
 
 /// Choices about the courier.
 #[derive(Clone, Debug, serde::Deserialize)]

@@ -121,14 +121,14 @@ impl Answers {
             && self.ticks[usize::from(builder)].wrapping_sub(stamp as u32) < 1 << 16
     }
 
-    /// Takes a finding from `at`, and returns whether it is a refusal that says something new.
+    /// Takes a finding from that moment and height, and returns whether it is a refusal that says something new.
     pub fn note(
         &mut self,
         builder: u16,
         (tick, is_signed): (u64, bool),
         finding: Finding,
         has_room: bool,
-        at: Moment,
+        at: (Moment, u32),
     ) -> bool {
         let (bit, place) = (bit_of(builder), usize::from(builder));
         self.ticks.resize(self.ticks.len().max(place + 1), 0);

@@ -38,6 +38,8 @@ pub(crate) struct Refusals(Vec<Refused>);
 pub(crate) struct Refused {
     pub builder: u16,
     pub at: Moment,
+    /// The height that its builder is known to have had by then.
+    pub height: u32,
     pub prospect: Prospect,
     /// Whether it is from before a part of the parcel confirmed. Wallets are shown those, but no ladder or retry goes by them.
     is_outdated: bool,
@@ -88,7 +90,7 @@ impl Refusals {
     }
 
     /// Returns whether it says something new. Unless there is room, it may lose its text and its later conflicts.
-    pub fn insert(&mut self, builder: u16, refusal: Refusal, has_room: bool, at: Moment) -> bool {
+    pub fn insert(&mut self, builder: u16, refusal: Refusal, has_room: bool, (at, height): (Moment, u32)) -> bool {
         let Refusal { reason, detail, conflicts, shortfall_sat, .. } = refusal;
         let is_watched =
             (1..=MAX_TXIDS).contains(&conflicts.len()) && reason != Reason::MempoolMinFee;
@@ -102,6 +104,7 @@ impl Refusals {
         let new = Refused {
             builder,
             at,
+            height,
             prospect: if is_watched { Prospect::Poor } else { Prospect::Unknown },
             is_outdated: false,
             is_hint_sure: ends_with_a_hint(reason),
@@ -174,7 +177,7 @@ mod tests {
         let plain = Refusal::new(Reason::InsufficientFee, "a long text");
         let (mut refusals, refusal) =
             (Refusals::default(), Refusal { shortfall_sat: Some(7), ..plain });
-        let are_news = [(); 2].map(|()| refusals.insert(3, refusal.clone(), false, Moment::START));
+        let are_news = [(); 2].map(|()| refusals.insert(3, refusal.clone(), false, (Moment::START, 0)));
         let kept = refusals.current().next().unwrap().refusal();
         assert_eq!((kept.reason, kept.shortfall_sat), (refusal.reason, Some(7)));
         assert_eq!((are_news, refusals.bytes()), ([true, false], 0));

@@ -90,7 +90,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
-use ferro_delivery::{News, Receipts};
+use ferro_delivery::{News, Receipts, Tally};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::heartbeats::Round;
@@ -282,6 +282,11 @@ impl Saved {
         cx: &Context<'_>,
     ) {
         wakeups::builders_answered(&mut self.reconciler, news, receipts, builder_count, cx);
+    }
+
+    /// Has a ladder heed the builders' answers. Returns whether they were about one that can climb.
+    pub fn handle_tally(&mut self, tally: &Tally, builder_count: usize, cx: &Context<'_>) -> bool {
+        wakeups::builders_counted(&mut self.reconciler, tally, builder_count, cx)
     }
 
     /// Treats `parent` as if it had just been refused for its fee, unless it is invalid.

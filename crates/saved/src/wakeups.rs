@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ferro_chain::{OutPoint, Tx, UndoneTxs};
-use ferro_delivery::{News, Receipts};
+use ferro_chain::{OutPoint, Tx, Txid, UndoneTxs};
+use ferro_delivery::{News, Receipts, Tally};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, RemoveCause};
 use ferro_wire::Moment;
+use ferro_wire::courier::ParcelId;
 use smallvec::SmallVec;
 
 use super::ancestors::parents;
@@ -16,7 +17,7 @@ use super::catalog::{RecordSlot, SavedStats, State};
 use super::context::Context;
 use super::event::EventKind;
 use super::reconciler::Reconciler;
-use super::record::Submitter;
+use super::record::{Record, Submitter};
 use super::scanner::Joined;
 use super::work_queue::Urgency;
 
@@ -121,29 +122,30 @@ pub(super) fn builders_answered(
     builder_count: usize,
     cx: &Context<'_>,
 ) {
-    let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
-    // A payment's receipts show in its status, and make no event.
-    let holders =
-        catalog.find(Subject::Tx(news.txid)).filter(|(_, entry)| entry.kind.is_by_courier());
-    let mut holders = holders.map(|(slot, _)| slot);
-    let Some(slot) = holders.find(|slot| cache.whole_parcel(*slot) == Some(news.id)) else {
-        return;
-    };
-    let Some(record) = cache.get(slot).map(|shown| shown.record.clone()) else { return };
-    drop(holders);
-    let Some((builder, refusal)) = news.refusal else {
-        // The courier leaves this node out of its count.
-        let lacks_own = cx.is_builder && catalog[slot].state == State::Waiting;
-        if !lacks_own || receipts.holding * 100 >= builder_count * 95 {
-            reconciler.emit(slot, &record, EventKind::Delivered);
-        }
+    let Some((slot, record)) = owner_of(reconciler, news.id, news.txid) else { return };
+    // The courier leaves this node out of its count.
+    let lacks_own = cx.is_builder && reconciler.records.catalog[slot].state == State::Waiting;
+    if let Some((builder, refusal)) = news.refusal {
+        reconciler.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));
+    } else if !lacks_own || receipts.holding * 100 >= builder_count * 95 {
+        reconciler.emit(slot, &record, EventKind::Delivered);
+    }
+}
+
+/// Has a ladder heed the builders' answers. Returns whether they were about one that can climb.
+pub(super) fn builders_counted(
+    reconciler: &mut Reconciler,
+    Tally { id, txid, receipts }: &Tally,
+    builder_count: usize,
+    cx: &Context<'_>,
+) -> bool {
+    let Some((slot, record)) = owner_of(reconciler, *id, *txid) else { return false };
+    let Some(mut climb) = reconciler.ladders.get(slot) else { return false };
+    if receipts.refusing.is_empty() {
         if reconciler.ladders.note_delivery(slot, receipts, cx) {
             reconciler.make_due(slot);
         }
-        return;
-    };
-    reconciler.emit(slot, &record, EventKind::BuilderRefused(builder, Box::new(refusal)));
-    if let Some(mut climb) = reconciler.ladders.get(slot) {
+    } else {
         let least = climb.least();
         climb.heed_builders(&record, (receipts, builder_count), reconciler.fellows(), cx);
         reconciler.set_climb(slot, climb, None, cx.chain);
@@ -154,6 +156,20 @@ pub(super) fn builders_answered(
             reconciler.defer(slot, cx.clock.now);
         }
     }
+    !climb.is_on_top()
+}
+
+/// The record of which a parcel is the whole. A payment's receipts show in its status, and nowhere else.
+fn owner_of(
+    reconciler: &Reconciler,
+    parcel: ParcelId,
+    txid: Txid,
+) -> Option<(RecordSlot, Arc<Record>)> {
+    let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
+    let (slot, _) = catalog.find(Subject::Tx(txid)).find(|(slot, entry)| {
+        entry.kind.is_by_courier() && cache.whole_parcel(*slot) == Some(parcel)
+    })?;
+    Some((slot, cache.get(slot)?.record.clone()))
 }
 
 /// Has a record reconciled, if a change in the pool can matter to it.

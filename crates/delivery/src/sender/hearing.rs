@@ -138,6 +138,7 @@ impl Sender {
         for id in lifted.filter(|id| has_refused(id, true)) {
             *self.noticed.entry(*id).or_default() |= bit;
         }
+        self.ask_late_builder(builder, now);
         if changes.has_new_tip {
             // What it has refused on another tip, or could not be given, is as good as new.
             let is_unlinked = self.courier.linked() & bit == 0;
@@ -204,12 +205,21 @@ impl Sender {
             }
             _ => None,
         };
+        // Without refusals, only the first builder to hold it changes what most answers say.
+        let is_telling = match finding {
+            Finding::Holding => {
+                !was_held && (parcel.answers.holding == 0 || self.refused.contains(&id))
+            }
+            _ => news.is_some(),
+        };
+        self.tallies.changed.extend((is_package && is_telling).then_some(id));
+        let height = self.builders.height_by(builder, at);
         let has_room = self.refusal_bytes < REFUSAL_BYTES << u8::from(is_package);
         if self.change_answers(id, |answers| {
             if is_lacking && !was_watched {
                 answers.refusals.doubt(bit, Prospect::Unknown);
             }
-            answers.note(builder, (tick, carrier.is_some()), finding, has_room, at)
+            answers.note(builder, (tick, carrier.is_some()), finding, has_room, (at, height))
         }) {
             self.news.extend(news);
         }

@@ -8,13 +8,14 @@
 //! | At last | | the courier, to those builders alone |
 //!
 //! This file takes parcels in and lets them go. `hearing` takes the builders' answers, `steps` has the timers,
-//! `silences` spares slow builders, `carried` makes the requests to carriers, and `receipts` tells wallets.
+//! `silences` spares slow builders, `carried` makes the requests to carriers, `receipts` tells wallets, and `tallies` ladders.
 
 mod carried;
 mod hearing;
 mod receipts;
 mod silences;
 mod steps;
+mod tallies;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -33,6 +34,8 @@ use self::carried::{Asker, FIRST_BYTES, QUESTIONS, RETRY_BYTES};
 pub use self::receipts::{BuilderRefusal, News, Receipts};
 use self::silences::Silences;
 use self::steps::{DOUBTFUL_PAYMENTS, LEAST_WAITS, Timers};
+use self::tallies::Tallies;
+pub use self::tallies::Tally;
 use crate::builders::Builders;
 use crate::neighbours::Neighbours;
 use crate::parcel::{Parcel, Parcels, Vouchings};
@@ -68,6 +71,7 @@ pub(crate) struct Sender {
     lacked: [[FairQueue<ParcelId, BuilderSet>; 2]; Prospect::ALL.len()],
     timers: Timers,
     silences: Silences,
+    tallies: Tallies,
     /// For payments and for packages, which must not be tied to each other.
     askers: [Asker; 2],
     /// How long most builders have lately taken to answer. This pair and the others are for the patient and the urgent.
@@ -136,6 +140,7 @@ impl Sender {
             asking: FairQueue::default(),
             lacked: Default::default(),
             timers: Timers::default(),
+            tallies: Tallies::default(),
             askers: Default::default(),
             lags: Default::default(),
             first: [FIRST_BYTES; 2].map(budget),

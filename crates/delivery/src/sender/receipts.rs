@@ -53,8 +53,13 @@ impl Sender {
 
     /// What the builders have said about a parcel, as far as that still counts.
     pub fn receipts(&self, id: ParcelId, now: Moment) -> Receipts {
+        self.receipts_of(self.builders.others, id, now)
+    }
+
+    /// The same for some of the builders.
+    pub(super) fn receipts_of(&self, builders: BuilderSet, id: ParcelId, now: Moment) -> Receipts {
         let Some(parcel) = self.parcels.get(&id) else { return Receipts::default() };
-        let [counting, _] = parcel.answered(self.builders.others, &self.vouchings, now);
+        let [counting, _] = parcel.answered(builders, &self.vouchings, now);
         let kept_out = !self.builders.taking(parcel.priority, now);
         let refusing = parcel.answers.refusals.current().filter(|it| {
             let is_borne_out = it.is_for_floor() && kept_out & bit_of(it.builder) != 0;

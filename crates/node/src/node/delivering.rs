@@ -1,5 +1,6 @@
 //! Delivery's place in the node: saved packages go to it, and the builders' answers come back.
 
+use ferro_chain::ChainView;
 use ferro_delivery::{Context, Courier, Delivery};
 use ferro_saved::Effect;
 
@@ -79,12 +80,20 @@ impl Node {
                 self.held_news.insert(news.id, news);
             }
         }
+        let builder_count = self.peers.membership().network.builders.len();
         while self.tends_records()
             && let Some((_, news)) = self.held_news.pop_first()
         {
             let receipts = self.delivery.receipts(news.id, self.clock.now);
-            let builder_count = self.peers.membership().network.builders.len();
             self.drive_saved(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
+        }
+        while self.tends_records()
+            && let Some((tally, unheard)) =
+                self.delivery.poll_tally(self.chain.tip().height, self.clock.now)
+        {
+            if self.drive_saved(|saved, cx| saved.handle_tally(&tally, builder_count, cx)) {
+                self.listener.want(unheard);
+            }
         }
     }
 }

@@ -354,7 +354,8 @@ impl Listener {
         })
     }
 
-    fn want(&mut self, builders: BuilderSet) {
+    /// The same as [`ask_all`](Self::ask_all), for some of them.
+    pub fn want(&mut self, builders: BuilderSet) {
         if builders & self.others != 0 {
             self.wanted |= builders & self.others;
             self.look_at = Moment::START;

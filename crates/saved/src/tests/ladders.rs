@@ -5,7 +5,7 @@ mod telling;
 
 use std::time::Duration;
 
-use ferro_delivery::{News, Receipts};
+use ferro_delivery::{News, Receipts, Tally};
 use ferro_pool::Reason;
 use ferro_wire::NodeId;
 
@@ -52,6 +52,8 @@ impl Rig {
         let news = News { id, txid: rung(0).txid(), refusal: refusing.first().cloned() };
         let receipts = Receipts { holding: 0, refusing };
         self.with(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
+        let tally = Tally { id, txid: rung(0).txid(), receipts };
+        self.with(|saved, cx| saved.handle_tally(&tally, builder_count, cx));
     }
 }
 

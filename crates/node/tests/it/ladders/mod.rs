@@ -2,6 +2,7 @@
 
 mod counting;
 mod cut_off;
+mod late_builders;
 pub mod world;
 
 use std::time::Duration;

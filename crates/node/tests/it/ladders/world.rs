@@ -83,9 +83,22 @@ impl World {
         let filler = TxBuilder::new([Utxo::genesis(self.next_coin)]).fee_sat(99_000_000);
         let txs = Vec::from_iter(is_dear.then(|| filler.pad(97_000).build()));
         self.next_coin += 1;
-        let call = BlockCall::Generate { payout: Script::faucet(), txs: Some(txs), submit: true };
+        self.mine_at(builder, Some(txs));
+    }
+
+    /// A builder makes a block of these transactions, or else of its template.
+    pub fn mine_at(&mut self, builder: usize, txs: Option<Vec<Tx>>) {
+        let call = BlockCall::Generate { payout: Script::faucet(), txs, submit: true };
         self.rig.call(builder, Call::Block(call));
         self.run_ms(0);
+    }
+
+    /// A stranger gives these hosts some packages, and their gossip of them is lost.
+    pub fn pool_only_at(&mut self, hosts: &[usize], packages: &[Vec<Tx>]) {
+        self.rig.carries_gossip = false;
+        hosts.iter().for_each(|host| self.rig.push_as_stranger(*host, packages));
+        self.run_s(5);
+        self.rig.carries_gossip = true;
     }
 
     pub fn set_wallet_linked(&mut self, is_linked: bool) {

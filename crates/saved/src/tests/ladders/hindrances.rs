@@ -45,10 +45,10 @@ impl Rig {
         let refusal = refusal.map(|refusal| (NodeId([0; 32]), refusal));
         let receipts = ferro_delivery::Receipts {
             holding: refusal.is_none().into(),
-            refusing: Vec::from_iter(refusal.clone()),
+            refusing: Vec::from_iter(refusal),
         };
-        let news = ferro_delivery::News { id, txid, refusal };
-        self.with(|saved, cx| saved.handle_news(news, &receipts, 1, cx));
+        let tally = ferro_delivery::Tally { id, txid, receipts };
+        self.with(|saved, cx| saved.handle_tally(&tally, 1, cx));
         self.settle();
     }
 }

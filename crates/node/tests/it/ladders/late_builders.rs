@@ -1,0 +1,54 @@
+//! A ladder goes by the refusals of builders that have its node's blocks.
+
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{ChainView, Tx};
+
+use super::FAR_DEADLINE;
+use super::world::{BLOCK_VBYTES, World};
+use crate::rig::network;
+
+/// Three builders, of which some have a rival of the ladder and will get no block.
+fn with_a_rival_at(late: &[usize], has_courier: bool) -> World {
+    let mut world = World::on(network(3, 1, BLOCK_VBYTES, has_courier), 12, 1);
+    let rival = TxBuilder::new([1, 50].map(Utxo::genesis)).fee_sat(7_000).build();
+    world.pool_only_at(late, &[vec![rival]]);
+    late.iter().for_each(|builder| world.rig.hosts[*builder].hears_blocks = false);
+    world
+}
+
+fn end_of_the_rival() -> Vec<Tx> {
+    vec![TxBuilder::new([Utxo::genesis(50)]).fee_sat(1_000).build()]
+}
+
+#[test]
+fn a_builder_that_lacks_a_block_raises_no_ladder() {
+    for (late, has_courier, seconds) in [(&[2][..], true, 25), (&[2], false, 25), (&[1, 2], true, 8)] {
+        let mut world = with_a_rival_at(late, has_courier);
+        world.mine_at(0, Some(end_of_the_rival()));
+        assert_eq!(world.rig.node(world.wallet).chain().tip().height, 1);
+        world.submit(FAR_DEADLINE);
+        world.run_s(seconds);
+        assert_eq!((world.rung_at(0), world.rung_at(2)), (Some(0), None), "{late:?} {has_courier}");
+    }
+}
+
+#[test]
+fn a_rival_that_outlives_the_block_is_outbid_without_waiting_for_a_regular_heartbeat() {
+    for has_courier in [true, false] {
+        let mut world = with_a_rival_at(&[2], has_courier);
+        world.rig.hosts[2].hears_blocks = true;
+        world.pass_over(false);
+        world.submit(FAR_DEADLINE);
+        world.run_s(1);
+        assert_eq!(world.rung_at(2), Some(3), "{has_courier}");
+    }
+}
+
+#[test]
+fn most_builders_are_heeded_in_the_end_although_they_never_get_the_block() {
+    let mut world = with_a_rival_at(&[1, 2], true);
+    world.mine_at(0, Some(end_of_the_rival()));
+    world.submit(FAR_DEADLINE);
+    world.run_s(15);
+    assert_eq!(world.rung_at(2), Some(3));
+}
