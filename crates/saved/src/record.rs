@@ -10,6 +10,7 @@ use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
 use smallvec::{SmallVec, smallvec};
 
+use super::reached::Reached;
 use super::seen::Seen;
 
 /// Every review may try every rung. Sixty-four that each pay half as much again span all the coins.
@@ -313,7 +314,7 @@ impl Record {
     /// That of an armed ladder, if it depends on when something confirms. What is not in the chain counts as being
     /// in the next block.
     pub(super) fn armed_deadline_height(&self, chain: &dyn ChainView) -> Option<u32> {
-        let fuse = self.fuse.as_ref()?;
+        let (fuse, chain) = (self.fuse.as_ref()?, Reached::of(chain));
         let height = |txid: &Txid| chain.confirmed_height(txid).unwrap_or(chain.tip().height + 1);
         let first = fuse.start.parents.iter().map(height).min();
         let delayed =

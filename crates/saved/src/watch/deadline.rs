@@ -5,6 +5,7 @@ use ferro_pool::Pool;
 
 use super::armed::{Armed, Arming, first_open};
 use crate::ancestors::pooled_tx;
+use crate::reached::Reached;
 use crate::record::CountStart;
 
 /// For a ladder that is firing. If it is clear which parent its wallet means, the count waits for that one to
@@ -12,7 +13,7 @@ use crate::record::CountStart;
 pub(super) fn count_start(
     (arming, armed): (&Arming, &Armed),
     pool: &Pool,
-    chain: &dyn ChainView,
+    chain: &Reached<'_>,
 ) -> CountStart {
     let (tip_height, had_parents) = (chain.tip().height, armed.awaited.is_empty());
     let mut parents = armed.awaited.clone();
@@ -38,7 +39,7 @@ pub(super) fn count_start(
         parents.clear();
     }
     let mut least_height = if parents.len() == 1 { 0 } else { latest };
-    let locked_height = locked_height(arming, chain);
+    let locked_height = locked_height(arming, &**chain);
     // It was armed for its lock: that had yet to end, or its parents were too old to be meant.
     let is_past =
         latest.saturating_add(armed.ladder.map_or(0, |(_, blocks)| blocks)) <= armed.height;

@@ -28,6 +28,7 @@ use crate::calls::firing::Standing;
 use crate::chain_status::is_spent;
 use crate::context::Context;
 use crate::disk::Store;
+use crate::reached::Reached;
 use crate::reconciler::Reconciler;
 use crate::{Ending, StorageError};
 
@@ -168,8 +169,8 @@ impl Waking {
         let records = &parts.reconciler.records;
         let Some(row) = read::<Row>(Key::Row(slot), &records.store)? else { return Ok(()) };
         let Some(armed) = row.item.armed() else { return Ok(()) };
-        let ahead = cx.chain.ahead();
-        let chain = ahead.as_deref().unwrap_or(cx.chain);
+        let reached = Reached::of(cx.chain);
+        let chain = &*reached;
         let is_awaiting = armed.lacks_awaited_parent(cx.pool, chain);
         // Nearly every row ends here, before its transactions are hashed.
         if is_awaiting && row.item.subjects().all(|it| records.catalog.find(it).next().is_none()) {
@@ -197,7 +198,7 @@ impl Waking {
             Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
             None => {
                 if armed.ladder.is_some() {
-                    fired.fuse.start = count_start((&arming, armed), cx.pool, chain);
+                    fired.fuse.start = count_start((&arming, armed), cx.pool, &reached);
                 }
                 parts.calls.fire(fired, parts.reconciler, cx);
                 parts.table.ending.insert(slot);

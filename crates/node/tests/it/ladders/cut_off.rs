@@ -21,7 +21,6 @@ fn a_deadline_goes_by_the_builders_heartbeats_while_no_block_arrives() {
 }
 
 #[test]
-#[should_panic(expected = "0 false 4")] // Open: full-disk-brings-an-armed-deadline-forward.
 fn an_armed_ladder_fires_and_meets_its_deadline_while_the_disk_holds_the_tip_back() {
     for (delay, restarts) in [(0, false), (3, false), (0, true)] {
         let mut world = World::new(1, 1, 1);
