@@ -1,4 +1,4 @@
-//! The floor and the replacement rules (rules 2 and 5), and the quote that follows from them.
+//! The floor and the replacement rules (rules 2 and 5).
 
 use std::cmp::Ordering;
 
@@ -10,12 +10,6 @@ use crate::eviction::Outlook;
 use crate::graph::{ChunkIndex, Solver};
 use crate::{Limits, Reason};
 
-/// No fee that is needed comes near this, and a cluster's total still fits with it added.
-const MAX_SHORTFALL_SAT: u64 = 1 << 62;
-
-/// How many fees a quote must be able to try. Few are found with less.
-const LEAST_PROBES: u64 = 8;
-
 /// What a proposal's fees are measured against.
 pub struct FeeJudge<'a> {
     pub limits: &'a Limits,
@@ -23,9 +17,6 @@ pub struct FeeJudge<'a> {
     pub index: &'a ChunkIndex,
     pub solver: &'a mut Solver,
 }
-
-/// A quote was abandoned.
-struct OutOfBudget;
 
 /// The first fee rule that a proposal breaks.
 #[derive(Clone, Copy)]
@@ -78,85 +69,6 @@ impl FeeJudge<'_> {
         }
         let relay_sat = self.limits.incremental_sat_per_byte.times(proposal.bytes);
         (proposal.conflict_fee_sat + relay_sat).saturating_sub(new_fee_sat(proposal))
-    }
-
-    /// The least that newcomer `payer` must add for any of the refused `proposals` to pass, unless
-    /// finding that would take more than `budget_ops`.
-    pub fn quote(
-        &mut self,
-        proposals: &mut [Proposal],
-        payer: usize,
-        budget_ops: u64,
-    ) -> Option<u64> {
-        // A probe cannot be stopped halfway, so none starts unless the budget holds several.
-        let staged_txs =
-            proposals.iter().map(|proposal| proposal.stage.nodes().len() as u64).max()?;
-        if LEAST_PROBES * DIAGRAM_TX_OPS * staged_txs > budget_ops {
-            return None;
-        }
-        let end_ops = self.solver.spent_ops.saturating_add(budget_ops);
-        let cheapest = proposals.iter_mut().rev().try_fold(None, |cheapest, proposal| {
-            let found = self.shortfall_sat(proposal, proposal.first_new + payer, cheapest, end_ops);
-            found.map(|found| found.or(cheapest))
-        });
-        cheapest.ok().flatten()
-    }
-
-    /// The least that `payer`, a node, must add for a refused proposal to pass, if that is at most
-    /// `most_sat`.
-    ///
-    /// More fee never breaks a rule: it lowers no transaction's optimal chunk feerate, lowers no
-    /// point of the diagram, and changes no conflict. So the answer is found by bisection, asking
-    /// [`check`](Self::check) itself, and cannot disagree with it.
-    fn shortfall_sat(
-        &mut self,
-        proposal: &mut Proposal,
-        payer: usize,
-        most_sat: Option<u64>,
-        end_ops: u64,
-    ) -> Result<Option<u64>, OutOfBudget> {
-        let mut too_little = self.unpaid_sat(proposal).saturating_sub(1);
-        let most_sat = most_sat.unwrap_or(MAX_SHORTFALL_SAT);
-        let offered = proposal.stage.nodes()[payer].feerate;
-        let guess_sat =
-            self.under_floor_sat(proposal).filter(|&guess| too_little < guess && guess < most_sat);
-        let mut is_enough = |extra_sat: u64| {
-            if self.solver.spent_ops >= end_ops {
-                return Err(OutOfBudget);
-            }
-            proposal.stage.set_feerate(payer, offered + FeeRate::new(extra_sat.cast_signed(), 0));
-            Ok(self.check(proposal).is_ok())
-        };
-        // The floor or the rule on total fees usually decides, so look near those first.
-        let mut enough = most_sat;
-        match guess_sat {
-            Some(guess_sat) if is_enough(guess_sat)? => {
-                if guess_sat - 1 == too_little || !is_enough(guess_sat - 1)? {
-                    return Ok(Some(guess_sat));
-                }
-                enough = guess_sat - 1;
-            }
-            _ if !is_enough(most_sat)? => return Ok(None),
-            _ => too_little = guess_sat.unwrap_or(too_little),
-        }
-        let mut stride = 1_u64;
-        while enough - too_little > 1 {
-            let probe = too_little + stride.min((enough - too_little) / 2);
-            if is_enough(probe)? {
-                enough = probe;
-            } else {
-                too_little = probe;
-                stride = stride.saturating_mul(16);
-            }
-        }
-        Ok(Some(enough))
-    }
-
-    /// What the worst new chunk lacks to reach the floor, if the proposal has been checked.
-    fn under_floor_sat(&self, proposal: &Proposal) -> Option<u64> {
-        let (chunk, floor) = (worst_new_chunk(proposal)?, self.outlook.floor);
-        let due = u128::try_from(floor.fee).ok()? * u128::from(chunk.size);
-        u64::try_from(due.div_ceil(floor.size.into())).ok()?.checked_sub(chunk.fee.cast_unsigned())
     }
 
     /// Says what `underpaid` means, with the numbers.
@@ -220,7 +132,7 @@ pub fn new_fee_sat(proposal: &Proposal) -> u64 {
     newcomers.iter().map(|node| node.feerate.fee.cast_unsigned()).sum()
 }
 
-fn worst_new_chunk(proposal: &Proposal) -> Option<FeeRate> {
+pub fn worst_new_chunk(proposal: &Proposal) -> Option<FeeRate> {
     (proposal.stage.chunks())
         .filter(|chunk| chunk.nodes.iter().any(|&node| node >= proposal.first_new))
         .map(|chunk| chunk.feerate)

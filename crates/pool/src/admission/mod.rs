@@ -7,6 +7,7 @@ mod inputs;
 mod package;
 mod pending;
 mod proposal;
+mod quote;
 mod reach;
 mod signature_cache;
 mod signatures;

@@ -29,6 +29,8 @@ pub(super) struct Candidate {
     pub sent: usize,
     /// The most that verifying it can cost. It is 0 if no signature is costly.
     pub verifying_ops: u64,
+    /// What a parcel's verdict was expected to take when it came, signatures apart.
+    pub judging_ops: u64,
     /// Its size as a job, for ranking. What it is charged is metered later.
     pub size_ops: u64,
     /// The work that it has taken since it was last queued.
@@ -72,6 +74,7 @@ impl Candidate {
             priority,
             sent: txs.len(),
             verifying_ops,
+            judging_ops,
             size_ops: spent_ops + verifying_ops + MAIN_LOOP_WEIGHT * judging_ops,
             spent_ops,
             retry_ops: 0,

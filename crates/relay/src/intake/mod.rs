@@ -58,7 +58,7 @@ const TURN_OPS: u64 = 150;
 /// Wasted work takes this many times as much of its class's share. So while the node is behind, most of
 /// its time goes to the classes that add to the pool.
 const WASTE_WEIGHT: u64 = 4;
-/// The most that a courier's quote may take. It is about half a millisecond.
+/// What a courier's quote may take beside two verdicts' worth. It is about half a millisecond.
 const QUOTE_OPS: u64 = 30_000;
 /// While more couriers than this are waiting in a class, a quote may take no more work than its
 /// package was ranked at. Otherwise the smallest packages, which go first, could each cost as much
@@ -485,8 +485,11 @@ impl Intake {
         let is_crowded = self.meter.standing(origin).is_some_and(|standing| {
             self.queues.iter().any(|queue| queue.waiting(standing.class) > CROWD)
         });
-        let ranked_ops = if is_crowded { candidate.size_ops / MAIN_LOOP_WEIGHT } else { u64::MAX };
-        self.meter.left_ops(origin).min(QUOTE_OPS).min(ranked_ops)
+        let most_ops = match is_crowded {
+            true => (candidate.size_ops / MAIN_LOOP_WEIGHT).min(QUOTE_OPS.max(candidate.judging_ops)),
+            false => QUOTE_OPS + 2 * candidate.judging_ops,
+        };
+        self.meter.left_ops(origin).min(most_ops)
     }
 
     fn enqueue(&mut self, mut candidate: Candidate) {

@@ -178,9 +178,10 @@ impl Climb {
         let (rungs, shown) = (record.rungs(), self.shown());
         let fees_sat: Vec<_> =
             rungs.iter().map(|rung| record.fee_sat(&rung.child, cx.chain)).collect();
-        // A price that no rung meets is ignored. Climbing would only cost more once the pin is gone.
+        // A price that no rung meets is ignored: climbing would only cost more once the pin is gone. A refusal
+        // with no quote may be for such a price.
         let rung_to_pay = |refusal: &Refusal| {
-            let needed_sat = fees_sat[shown]?.saturating_add(refusal.shortfall_sat.unwrap_or(1));
+            let needed_sat = fees_sat[shown]?.saturating_add(refusal.shortfall_sat?);
             fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|fee_sat| fee_sat >= needed_sat))
         };
         let mut behind = 0;

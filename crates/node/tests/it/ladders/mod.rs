@@ -3,6 +3,7 @@
 mod counting;
 mod cut_off;
 mod late_builders;
+mod wide_pins;
 pub mod world;
 
 use std::time::Duration;

@@ -181,6 +181,16 @@ fn a_builder_that_holds_another_ladder_instead_raises_none() {
 }
 
 #[test]
+fn a_refusal_with_no_quote_raises_no_ladder() {
+    let mut rig = relay();
+    let (_, ladders) = justices(&mut rig, 1, 2);
+    rig.hear_of(&ladders[0], outbid_by(&[&spend(&[coin(0)], 900_000).build()], None));
+    assert_eq!(rig.place_of(&ladders[0]).0, 0);
+    rig.mine(&[]);
+    assert_eq!(rig.place_of(&ladders[0]).0, 1);
+}
+
+#[test]
 fn blocks_cost_a_locked_ladder_nothing_even_while_its_node_is_down() {
     for (mut rig, is_down) in nodes().into_iter().zip([true, false, false]) {
         let parent = spend(&[coin(0)], 1_000).build();
