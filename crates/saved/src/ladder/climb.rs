@@ -30,6 +30,8 @@ pub(crate) struct Climb {
     pub progress: Progress,
     pub deadline_height: u32,
     top: u8,
+    /// The rung that it shows, and one more for each block that has passed that over. It may not be free to climb.
+    earned: u8,
     /// Until when a builder's template is no reason to leave the rung that it shows.
     steady_until: Moment,
     /// [`Base::since`] of its rung and of the one that it has left, from its first reconciliation on.
@@ -52,6 +54,7 @@ impl Climb {
             progress,
             deadline_height,
             top,
+            earned: progress.least,
             steady_until,
             since,
             waits_on,
@@ -111,10 +114,12 @@ impl Climb {
 
     /// Shows the chosen rung from now on.
     pub fn show(&mut self, choice: &Choice, cx: &Context<'_>) {
+        let (rung, old) = (choice.rung as u8, self.progress.shown);
         // The refusals of one rung say nothing of another.
-        self.is_held.take_if(|is_held| !*is_held && choice.rung != self.progress.shown.into());
-        self.progress.shown = choice.rung as u8;
-        self.outbid(choice.rung as u8, cx);
+        self.is_held.take_if(|is_held| !*is_held && rung != old);
+        self.earned = if rung < old { rung } else { self.earned.max(rung) };
+        self.progress.shown = rung;
+        self.outbid(rung, cx);
         if self.is_spared(choice.hindrance, cx) {
             self.stop_counting();
         }
@@ -148,6 +153,7 @@ impl Climb {
         let Progress { shown, least, .. } = self.progress;
         let (shown, least) = confirmed_rung.map_or((shown, least), |rung| (rung as u8, rung as u8));
         self.progress = Progress { shown, least, ..Progress::default() };
+        self.earned = shown;
     }
 
     /// Takes what another node's copy of the ladder says, if that has climbed further.
@@ -159,7 +165,7 @@ impl Climb {
                 lone_reach: ours.lone_reach.into_iter().chain(theirs.lone_reach).min(),
                 ..theirs
             };
-            self.since = None;
+            (self.earned, self.since) = (theirs.least, None);
         }
     }
 
@@ -253,13 +259,13 @@ impl Climb {
             Some(counted) => (counted, self.bases(cx)),
             None => (tip_height, (Base::new(cx.heights), None)),
         };
-        let mut reached = self.progress.shown;
+        let mut reached = self.earned;
         for height in counted..=counted.max(tip_height) {
             base.hear(height, cx.heights);
             left.iter_mut().for_each(|(_, base)| base.hear(height, cx.heights));
             let Some(builder) = cx.chain.builder_at(height + 1) else { break };
             match &mut left {
-                _ if base.is_before_block_of(builder) => reached = reached.saturating_add(1),
+                _ if base.is_before_block_of(builder) => reached = self.top.min(reached + 1),
                 Some((rung, base)) if base.is_before_block_of(builder) => {
                     *rung = self.top.min(*rung + 1);
                     reached = reached.max(*rung);
@@ -271,6 +277,7 @@ impl Climb {
         self.progress.counted_height = Some(counted.max(tip_height));
         self.set_bases(base, left.filter(|_| base.builders != cx.heights.all()));
         if counted < tip_height {
+            self.earned = reached;
             self.raise(reached);
         }
     }

@@ -35,3 +35,26 @@ fn a_ladder_that_fires_without_a_leader_starts_on_an_acceptable_rung() {
     group.run_ms(5_000);
     assert_eq!(group.shown(&rungs), Some(3));
 }
+
+#[test]
+fn each_block_without_a_leader_costs_a_rung_once_there_is_one() {
+    for restarts in [false, true] {
+        let (mut group, rungs) = (Group::new(10), rungs_on(&Utxo::genesis(1)));
+        group.call_leader(ladder(&rungs, 99));
+        group.run_ms(2_000);
+        [[1, 2], [1, 3], [2, 3]].into_iter().for_each(|[a, b]| group.rig.cut(a, b));
+        for block in 0..5 {
+            for host in MEMBERS.into_iter().filter(|_| restarts && block == 3) {
+                group.rig.kill(host, 0);
+                group.rig.start(host);
+            }
+            group.run_ms(6_000);
+            group.mine(Vec::new());
+        }
+        group.run_ms(2_000);
+        assert_eq!(group.shown(&rungs), Some(0));
+        group.rig.cuts.clear();
+        group.run_ms(20_000);
+        assert_eq!(group.shown(&rungs), Some(5), "{restarts}");
+    }
+}
