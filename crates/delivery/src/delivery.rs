@@ -16,7 +16,9 @@ use rand::Rng;
 use crate::builders::Builders;
 use crate::carrier::{Carrier, Ways};
 use crate::sender::{Permissions, Sender, SenderStats};
-use crate::{BuilderRefusal, Contents, Context, Courier, Endpoint, News, Receipts, Settings, Tally};
+use crate::{
+    BuilderRefusal, Contents, Context, Courier, Endpoint, News, Receipts, Settings, Tally,
+};
 
 /// Takes one node's saved packages to the builders, and does its part for those of other nodes.
 pub struct Delivery {

@@ -90,7 +90,13 @@ impl Refusals {
     }
 
     /// Returns whether it says something new. Unless there is room, it may lose its text and its later conflicts.
-    pub fn insert(&mut self, builder: u16, refusal: Refusal, has_room: bool, (at, height): (Moment, u32)) -> bool {
+    pub fn insert(
+        &mut self,
+        builder: u16,
+        refusal: Refusal,
+        has_room: bool,
+        (at, height): (Moment, u32),
+    ) -> bool {
         let Refusal { reason, detail, conflicts, shortfall_sat, .. } = refusal;
         let is_watched =
             (1..=MAX_TXIDS).contains(&conflicts.len()) && reason != Reason::MempoolMinFee;
@@ -177,7 +183,8 @@ mod tests {
         let plain = Refusal::new(Reason::InsufficientFee, "a long text");
         let (mut refusals, refusal) =
             (Refusals::default(), Refusal { shortfall_sat: Some(7), ..plain });
-        let are_news = [(); 2].map(|()| refusals.insert(3, refusal.clone(), false, (Moment::START, 0)));
+        let are_news =
+            [(); 2].map(|()| refusals.insert(3, refusal.clone(), false, (Moment::START, 0)));
         let kept = refusals.current().next().unwrap().refusal();
         assert_eq!((kept.reason, kept.shortfall_sat), (refusal.reason, Some(7)));
         assert_eq!((are_news, refusals.bytes()), ([true, false], 0));

@@ -125,6 +125,7 @@ impl Sender {
             self.courier.handle_return(bit);
             self.silences.end(bit);
         }
+        self.ask_late_builder(builder, now);
         // A floor that only decays is left to the rounds.
         let floor = Priority::from(beat.status.report.floor);
         if changes.is_newly_ready || floor.0 < changes.old_floor.0 - changes.old_floor.0 / 8 {
@@ -138,7 +139,6 @@ impl Sender {
         for id in lifted.filter(|id| has_refused(id, true)) {
             *self.noticed.entry(*id).or_default() |= bit;
         }
-        self.ask_late_builder(builder, now);
         if changes.has_new_tip {
             // What it has refused on another tip, or could not be given, is as good as new.
             let is_unlinked = self.courier.linked() & bit == 0;

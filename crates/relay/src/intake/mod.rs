@@ -486,7 +486,9 @@ impl Intake {
             self.queues.iter().any(|queue| queue.waiting(standing.class) > CROWD)
         });
         let most_ops = match is_crowded {
-            true => (candidate.size_ops / MAIN_LOOP_WEIGHT).min(QUOTE_OPS.max(candidate.judging_ops)),
+            true => {
+                (candidate.size_ops / MAIN_LOOP_WEIGHT).min(QUOTE_OPS.max(candidate.judging_ops))
+            }
             false => QUOTE_OPS + 2 * candidate.judging_ops,
         };
         self.meter.left_ops(origin).min(most_ops)

@@ -31,7 +31,8 @@ pub(crate) struct Climb {
     pub deadline_height: u32,
     top: u8,
     /// The rung that it shows, and one more for each block that has passed that over. It may not be free to climb.
-    earned: u8,
+    /// Until its first count that is taken to be its least rung.
+    earned: Option<u8>,
     /// Until when a builder's template is no reason to leave the rung that it shows.
     steady_until: Moment,
     /// [`Base::since`] of its rung and of the one that it has left, from its first reconciliation on.
@@ -54,7 +55,7 @@ impl Climb {
             progress,
             deadline_height,
             top,
-            earned: progress.least,
+            earned: None,
             steady_until,
             since,
             waits_on,
@@ -117,7 +118,7 @@ impl Climb {
         let (rung, old) = (choice.rung as u8, self.progress.shown);
         // The refusals of one rung say nothing of another.
         self.is_held.take_if(|is_held| !*is_held && rung != old);
-        self.earned = if rung < old { rung } else { self.earned.max(rung) };
+        self.earned = self.earned.filter(|_| rung >= old).max(Some(rung));
         self.progress.shown = rung;
         self.outbid(rung, cx);
         if self.is_spared(choice.hindrance, cx) {
@@ -153,7 +154,7 @@ impl Climb {
         let Progress { shown, least, .. } = self.progress;
         let (shown, least) = confirmed_rung.map_or((shown, least), |rung| (rung as u8, rung as u8));
         self.progress = Progress { shown, least, ..Progress::default() };
-        self.earned = shown;
+        self.earned = None;
     }
 
     /// Takes what another node's copy of the ladder says, if that has climbed further.
@@ -165,7 +166,7 @@ impl Climb {
                 lone_reach: ours.lone_reach.into_iter().chain(theirs.lone_reach).min(),
                 ..theirs
             };
-            (self.earned, self.since) = (theirs.least, None);
+            (self.earned, self.since) = (None, None);
         }
     }
 
@@ -259,7 +260,7 @@ impl Climb {
             Some(counted) => (counted, self.bases(cx)),
             None => (tip_height, (Base::new(cx.heights), None)),
         };
-        let mut reached = self.earned;
+        let mut reached = *self.earned.get_or_insert(self.progress.least);
         for height in counted..=counted.max(tip_height) {
             base.hear(height, cx.heights);
             left.iter_mut().for_each(|(_, base)| base.hear(height, cx.heights));
@@ -277,7 +278,7 @@ impl Climb {
         self.progress.counted_height = Some(counted.max(tip_height));
         self.set_bases(base, left.filter(|_| base.builders != cx.heights.all()));
         if counted < tip_height {
-            self.earned = reached;
+            self.earned = Some(reached);
             self.raise(reached);
         }
     }

@@ -17,6 +17,7 @@ use crate::calls::Calls;
 use crate::calls::firing::Standing;
 use crate::context::Context;
 use crate::log::Log;
+use crate::reached::Reached;
 use crate::reconciler::Reconciler;
 
 /// They are few, so they need no index. Each is checked this often.
@@ -82,12 +83,13 @@ fn fire_if_due(
     reconciler: &mut Reconciler,
     cx: &mut Context<'_>,
 ) -> Option<Standing> {
-    let armed = row.item.armed().filter(|armed| !armed.lacks_awaited_parent(cx.pool, cx.chain))?;
+    let chain = Reached::of(cx.chain);
+    let armed = row.item.armed().filter(|armed| !armed.lacks_awaited_parent(cx.pool, &*chain))?;
     let arming = armed.open().ok()?;
-    if !arming.missing_parents(cx.pool, cx.chain).is_empty() || arming.lock(cx.chain).is_some() {
+    if !arming.missing_parents(cx.pool, &*chain).is_empty() || arming.lock(&*chain).is_some() {
         return None;
     }
-    let start = armed.ladder.map(|_| count_start((&arming, armed), cx.pool, cx.chain));
+    let start = armed.ladder.map(|_| count_start((&arming, armed), cx.pool, &chain));
     let mut fired = armed.fired(arming, row.stamp, row.judged_at + 1);
     fired.fuse.start = start.unwrap_or_default();
     let standing = fired.standing(reconciler, cx).ok()?;

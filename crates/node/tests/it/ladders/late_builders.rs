@@ -7,11 +7,14 @@ use super::FAR_DEADLINE;
 use super::world::{BLOCK_VBYTES, World};
 use crate::rig::network;
 
+const RUNG_TO_OUTBID: usize = 5;
+
 /// Three builders, of which some have a rival of the ladder and will get no block.
 fn with_a_rival_at(late: &[usize], has_courier: bool) -> World {
     let mut world = World::on(network(3, 1, BLOCK_VBYTES, has_courier), 12, 1);
     let rival = TxBuilder::new([1, 50].map(Utxo::genesis)).fee_sat(7_000).build();
     world.pool_only_at(late, &[vec![rival]]);
+    assert_eq!(world.cheapest_at(late[0]), Some(RUNG_TO_OUTBID));
     late.iter().for_each(|builder| world.rig.hosts[*builder].hears_blocks = false);
     world
 }
@@ -22,7 +25,9 @@ fn end_of_the_rival() -> Vec<Tx> {
 
 #[test]
 fn a_builder_that_lacks_a_block_raises_no_ladder() {
-    for (late, has_courier, seconds) in [(&[2][..], true, 25), (&[2], false, 25), (&[1, 2], true, 8)] {
+    for (late, has_courier, seconds) in
+        [(&[2][..], true, 25), (&[2], false, 25), (&[1, 2], true, 8)]
+    {
         let mut world = with_a_rival_at(late, has_courier);
         world.mine_at(0, Some(end_of_the_rival()));
         assert_eq!(world.rig.node(world.wallet).chain().tip().height, 1);
@@ -40,7 +45,7 @@ fn a_rival_that_outlives_the_block_is_outbid_without_waiting_for_a_regular_heart
         world.pass_over(false);
         world.submit(FAR_DEADLINE);
         world.run_s(1);
-        assert_eq!(world.rung_at(2), Some(3), "{has_courier}");
+        assert_eq!(world.rung_at(2), Some(RUNG_TO_OUTBID), "{has_courier}");
     }
 }
 
@@ -50,5 +55,5 @@ fn most_builders_are_heeded_in_the_end_although_they_never_get_the_block() {
     world.mine_at(0, Some(end_of_the_rival()));
     world.submit(FAR_DEADLINE);
     world.run_s(15);
-    assert_eq!(world.rung_at(2), Some(3));
+    assert_eq!(world.rung_at(2), Some(RUNG_TO_OUTBID));
 }

@@ -25,22 +25,27 @@ fn a_wide_pin_is_outbid_by_the_cheapest_rung_that_can_or_not_at_all() {
             [(300, true), (20_000, true), (300_000, false), (5_000_000, false)]
         {
             let mut world = World::on(network(2, 1, BLOCK_VBYTES, has_courier), 1, 1);
+            world.parent = TxBuilder::new([Utxo::genesis(0)]).anchor().build();
             let coins = (100..100 + chains).map(Utxo::genesis);
-            let child = TxBuilder::new(coins.chain([Utxo::anchor_of(&world.parent)])).version(3);
+            let child = TxBuilder::new(coins.chain([Utxo::anchor_of(&world.parent)]));
             world.rungs = (1..=20).map(|it| child.clone().fee_sat(it * 40_000).build()).collect();
-            let pins = (0..chains).map(|it| chain(100 + it, if it == 0 { first_sat } else { 300 }, length));
+            let pins = (0..chains)
+                .map(|it| chain(100 + it, if it == 0 { first_sat } else { 300 }, length));
             world.pool_only_at(&[0, 1], &Vec::from_iter(pins));
 
             let builder = world.rig.node(0);
             assert_eq!(builder.pool().len() as u64, u64::from(chains) * length);
-            let rungs = world.rungs.clone();
-            let needed = rungs.iter().position(|rung| world.would_take(0, rung));
+            let needed = world.cheapest_at(0);
             assert_eq!(needed.is_some(), is_in_reach);
 
             world.submit(FAR_DEADLINE);
             world.run_s(3);
             let rung = world.listed().ladder.unwrap().rung;
-            assert_eq!((rung, world.rung_at(0)), (needed.unwrap_or(0), needed), "{chains} {first_sat}");
+            assert_eq!(
+                (rung, world.rung_at(0)),
+                (needed.unwrap_or(0), needed),
+                "{chains} {first_sat}"
+            );
         }
     }
 }

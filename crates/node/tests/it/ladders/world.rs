@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
-use ferro_node::{BlockCall, Call, LadderSubmission, Listed, Listing, Query, Reply, SavedReply, Settings};
+use ferro_node::{
+    BlockCall, Call, LadderSubmission, Listed, Listing, Query, Reply, SavedReply, Settings,
+};
 
 use crate::rig::{Liar, Rig, network};
 
@@ -113,10 +115,13 @@ impl World {
         listing.into_page().pop().expect("the ladder is saved")
     }
 
-    /// Whether a host's pool would take this rung.
-    pub fn would_take(&mut self, host: usize, rung: &Tx) -> bool {
-        let test = Call::Test { txs: vec![self.parent.clone(), rung.clone()], max_feerate: None };
-        matches!(self.rig.ask(host, test), Reply::Saved(SavedReply::Judged(Ok(_))))
+    /// The first rung that a host's pool would take.
+    pub fn cheapest_at(&mut self, host: usize) -> Option<usize> {
+        self.rungs.iter().position(|rung| {
+            let test =
+                Call::Test { txs: vec![self.parent.clone(), rung.clone()], max_feerate: None };
+            matches!(self.rig.ask(host, test), Reply::Saved(SavedReply::Judged(Ok(_))))
+        })
     }
 
     /// The rung in a host's pool.
