@@ -69,6 +69,8 @@ pub enum Scenario {
     SplitPools,
     /// A fifth of the nodes spy, and guess where each payment came from
     Spies,
+    /// Builders' networks pass few packets, and some too few for 15 s. A minute of traffic is added before any is timed
+    Squeeze,
     /// A partition heals with branches of equal work
     Splits,
     /// The same, but one side is a block short when they meet
@@ -92,6 +94,7 @@ impl Scenario {
             Self::Droppers
             | Self::Islands
             | Self::SharedIsland
+            | Self::Squeeze
             | Self::Splits
             | Self::UnevenSplits
             | Self::Faults

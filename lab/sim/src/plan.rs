@@ -153,7 +153,13 @@ impl Plan {
     pub(crate) fn drawn(&self) -> Self {
         if !self.scenario.has_faults() {
             let (block, pool) = (self.block_vbytes(), self.pool_vbytes());
-            return Self { block_vbytes: Some(block), pool_vbytes: Some(pool), ..self.clone() };
+            let seconds = self.seconds + self.scenario.untimed_s();
+            return Self {
+                seconds,
+                block_vbytes: Some(block),
+                pool_vbytes: Some(pool),
+                ..self.clone()
+            };
         }
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32));
         let nodes = rng.random_range(self.nodes.min(3)..=self.nodes);

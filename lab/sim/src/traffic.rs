@@ -82,6 +82,9 @@ impl Traffic {
             let Some(mut submission) = self.workload.next() else { break };
             // Under faults a rescue may cost time, so only the wait after the healing is timed.
             submission.eligible &= !scenario.heals();
+            if submission.scheduled_us < scenario.untimed_s() * 1_000_000 {
+                (submission.eligible, submission.deadline_blocks) = (false, None);
+            }
             if let Some(blocks) = &mut submission.deadline_blocks {
                 *blocks += scenario.lost_blocks();
             }

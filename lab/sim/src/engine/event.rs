@@ -6,7 +6,7 @@ use ferro_node::{Input, LogWrite, Write};
 use ferro_wire::{Contact, LinkId, Message, Moment, NodeId, WireError};
 
 /// One end of a connection. A restarted process names its links afresh, hence the `life`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct End {
     pub(crate) host: u32,
     pub(crate) life: u32,
@@ -21,15 +21,34 @@ pub(crate) struct Frame {
     pub(crate) starts_write: bool,
 }
 
+/// A dial that has found its host.
+#[derive(Clone, Copy)]
+pub(crate) struct Dial {
+    pub(crate) from: End,
+    pub(crate) to: u32,
+    pub(crate) expected: NodeId,
+    /// When it fails, if a line still holds it.
+    pub(crate) until: Moment,
+    /// When it came to that line, and the trips that it has made there.
+    pub(crate) began_at: Option<Moment>,
+    pub(crate) trips: usize,
+}
+
 pub(crate) enum Event {
     /// A dial has had no answer, and tries again unless it has run out of time.
     Redial { from: End, contact: Contact, until: Moment },
+    /// A dial is due for its next trip through the host's line.
+    Dialling(Dial),
     /// A dial has got through its handshake.
     Connect { from: End, expected: NodeId },
     /// The other end took our dial.
     Accepted { to: End, from: End },
-    /// A frame has reached the host's network card.
+    /// A frame has reached the host.
     Arrived { to: End, from: End, frame: Frame },
+    /// A frame that waited in the host's line has reached its network card.
+    Crossed { to: End, frame: Frame },
+    /// It is time to send again what that line has lost, from the first end to the second.
+    Resend([End; 2]),
     /// A frame has come through the card.
     Received { to: End, frame: Frame },
     /// The other end hung up, or never answered.

@@ -11,6 +11,7 @@ mod reorg;
 mod sieges;
 mod spies;
 mod splits;
+mod squeeze;
 mod storms;
 mod web;
 
@@ -27,6 +28,7 @@ use self::reorg::Reorg;
 use self::sieges::{BadBuilders, OneHonestPeer, OneHonestRelay, SharedIsland};
 use self::spies::Spies;
 use self::splits::Splits;
+use self::squeeze::Squeeze;
 use self::storms::Storms;
 use crate::Scenario;
 use crate::stage::Stage;
@@ -64,6 +66,7 @@ impl Scenario {
             Self::BadBuilders => scripts.push(Box::new(BadBuilders)),
             Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),
             Self::Spies => scripts.push(Box::new(Spies::default())),
+            Self::Squeeze => scripts.push(Box::new(Squeeze::default())),
             _ => {}
         }
         if self.has_selective_droppers() {
@@ -87,6 +90,11 @@ impl Scenario {
             scripts.push(Box::new(Faults::default()));
         }
         scripts
+    }
+
+    /// The seconds of traffic that come before any is timed, or has a deadline.
+    pub(crate) fn untimed_s(self) -> u64 {
+        if self == Self::Squeeze { squeeze::RECOVERED_S.into() } else { 0 }
     }
 
     /// The blocks that a deadline grows by. In `reorg`, rescues confirm in the blocks that are

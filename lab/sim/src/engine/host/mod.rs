@@ -1,6 +1,7 @@
 //! One machine: runs its process against its events, and carries out what the process wants.
 
 mod calls;
+mod line;
 mod scheduling;
 mod siege;
 mod wiring;
@@ -14,6 +15,8 @@ use ferro_node::{Call, CallId, Input, Node, Output, Reply};
 use ferro_wire::{Clock, LinkId, MAX_MESSAGE_BYTES, Message, Moment, WireError};
 
 use self::calls::Calls;
+use self::line::Line;
+pub use self::line::PacketCounts;
 use self::scheduling::Backlog;
 pub use self::siege::Siege;
 use super::event::{End, Event, Scheduled};
@@ -36,6 +39,7 @@ pub struct Host {
     backlog: Backlog,
     events_caused: u64,
     links: Links,
+    line: Option<Box<Line>>,
     siege: Option<Siege>,
     /// The processor is busy, or the process frozen, until then.
     now: Moment,
@@ -89,6 +93,7 @@ impl Host {
             backlog: Backlog::default(),
             events_caused: 0,
             links: Links::default(),
+            line: None,
             siege: None,
             now: Moment::START,
             last_sync: Moment::START,
@@ -254,14 +259,19 @@ impl Host {
             Event::Accepted { to, from } if self.wire(to).is_some() => {
                 self.link_up(to.link, from, world)
             }
-            Event::Arrived { to, frame, .. } if self.wire(to).is_some() => {
-                self.arrive(to, frame, at, world)
+            Event::Dialling(dial) => self.advance_dial(dial, at, world),
+            Event::Arrived { to, from, frame } if self.wire(to).is_some() => {
+                self.cross([from, to], frame, at, world)
             }
+            Event::Crossed { to, frame } => self.arrive(to, frame, at, world),
+            Event::Resend(ends) => self.resend(ends, at, world),
             Event::Accepted { from, .. } | Event::Arrived { from, .. } => self.reset(from, world),
             Event::Received { to, frame } => self.read(to, frame, world),
             Event::Resume { to } => self.resume(to, world),
             Event::Reset { to } if self.wire(to).is_some() => {
-                self.links.wires.remove(&to.link);
+                if self.links.wires.remove(&to.link).is_some_and(|wire| wire.remote.is_some()) {
+                    self.charge_hang_up();
+                }
                 self.feed(Input::LinkDown(to.link), costs.turn, world);
             }
             Event::Synced { life, write } if life == self.life => {

@@ -9,7 +9,7 @@ use ferro_wire::{Contact, Lane, LinkId, MAX_MESSAGE_BYTES, Message, Moment, Wire
 
 use super::siege::Way;
 use super::{Host, Surroundings};
-use crate::engine::event::{End, Event, Frame};
+use crate::engine::event::{Dial, End, Event, Frame};
 use crate::engine::links::Wire;
 use crate::engine::{CROWD_PORT, Probe};
 
@@ -17,9 +17,9 @@ use crate::engine::{CROWD_PORT, Probe};
 /// message arrives two and a half round trips after the dial, as on a real link.
 const TCP_TRIPS: u32 = 2;
 /// How long a dial into a partition takes to fail.
-const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often TCP repeats a dial's first packet meanwhile, as Linux does since 6.5.
-const CONNECT_AGAIN: Duration = Duration::from_secs(1);
+pub(super) const CONNECT_AGAIN: Duration = Duration::from_secs(1);
 /// What the transport adds to each message, and to each write.
 const OVERHEAD_BYTES: (u32, u32) = (4, 30);
 /// A sender gives up on a link when this much is waiting for the reader.
@@ -116,14 +116,46 @@ impl Host {
         let host = world.atlas.by_address.get(&contact.address).copied();
         let again_at = self.now + CONNECT_AGAIN;
         match host.filter(|&host| world.atlas.can_reach(self.index, host)) {
-            Some(host) => {
-                let at = self.now + world.atlas.one_way(self.index, host) * TCP_TRIPS;
-                self.post(host, at, Event::Connect { from, expected: contact.id }, world);
+            Some(to) => {
+                let dial = Dial { from, to, expected: contact.id, until, began_at: None, trips: 0 };
+                self.advance_dial(dial, self.now, world);
             }
             None if again_at < until => {
                 self.schedule(again_at, Event::Redial { from, contact, until })
             }
             None => self.schedule(until.max(self.now), Event::Reset { to: from }),
+        }
+    }
+
+    /// A dial is past this host's line, if it has one.
+    pub(super) fn pass_dial_on(&mut self, dial: Dial, at: Moment, world: &mut Surroundings<'_>) {
+        if dial.from.host == self.index && dial.to != self.index {
+            let leaves = at + world.atlas.one_way(self.index, dial.to) * TCP_TRIPS;
+            self.post(
+                dial.to,
+                leaves,
+                Event::Dialling(Dial { began_at: None, trips: 0, ..dial }),
+                world,
+            );
+        } else {
+            self.schedule(at, Event::Connect { from: dial.from, expected: dial.expected });
+        }
+    }
+
+    /// The same for a frame.
+    pub(super) fn emerge(
+        &mut self,
+        [from, to]: [End; 2],
+        frame: Frame,
+        at: Moment,
+        world: &mut Surroundings<'_>,
+    ) {
+        if to.host != self.index {
+            self.post(to.host, at, Event::Arrived { to, from, frame }, world);
+        } else if self.line.is_some() {
+            self.schedule(at, Event::Crossed { to, frame });
+        } else {
+            self.arrive(to, frame, at, world);
         }
     }
 
@@ -192,13 +224,14 @@ impl Host {
         self.spend(costs.kilobyte * bytes / 1000);
         let lane = content.as_ref().map_or(Lane::Usual, Message::lane);
         let leaves = self.links.uplink.pass(self.now, lane, |n| costs.on_the_wire(n), bytes);
-        let frame = Frame { content, bytes, starts_write };
-        self.post(to.host, leaves, Event::Arrived { to, from, frame }, world);
+        self.cross([from, to], Frame { content, bytes, starts_write }, leaves, world);
     }
 
     /// Tells the other end that a connection is gone, after whatever was sent on it.
     pub(super) fn reset(&mut self, to: End, world: &mut Surroundings<'_>) {
-        let leaves = self.links.uplink.idle_at().max(self.now) + Duration::from_millis(1);
+        self.charge_hang_up();
+        let idle_at = self.links.uplink.idle_at().max(self.line_idle_at());
+        let leaves = idle_at.max(self.now) + Duration::from_millis(1);
         if world.atlas.can_reach(self.index, to.host) {
             self.post(to.host, leaves, Event::Reset { to }, world);
         }
