@@ -44,20 +44,20 @@ def unrelated_damage_revives_a_disarmed_record():
 
 
 @case
-def lost_bump_leaves_nothing_offered():
-    """docs/spec.md §4: a node with a damaged store "keeps what is intact"."""
-    def play(is_damaged):
-        with Net(1) as (node,):
-            node.start().reaches(0).mine(1)
-            first, bump = Tx([coin(1)], 2_000), Tx([coin(1)], 9_000)
-            node.accept(first), node.accept(bump), time.sleep(2), node.accept(Tx([coin(3)], 2_000)), node.stop()
-            if is_damaged:
-                flip(node, bump)
-            node.again().reaches(1)
-            return happens(lambda: node.holds(first) or node.holds(bump), 5)
-
-    need(play(False), "control: neither is offered with no damage")
-    promise(play(True), "neither the bump nor its intact predecessor is offered")
+def lost_bump_makes_no_wallet_pay_twice():
+    """docs/spec.md §4: "A beaten transaction is never offered again", and a damaged store "keeps what is intact"."""
+    with Net(1) as (node,):
+        node.start().reaches(0).mine(1)
+        first, bump, instead = Tx([coin(1)], 2_000), Tx([coin(1)], 9_000), Tx([coin(3)], 2_000)
+        node.accept(first), node.accept(bump), node.accept(instead)
+        need(node.command("packages", "backup", str(file := node.dir / "backup.jsonl")).returncode == 0, "there is no backup")
+        node.stop(), flip(node, bump)
+        node.again().reaches(1)
+        promise(happens(lambda: node.holds(instead), 20), "an intact record is not offered")
+        promise(not happens(lambda: node.holds(first), 2), "the cancelled payment is offered beside the one that was made in its place")
+        promise(node.health()[0] == 503, "the loss is not reported")
+        node.command("packages", "restore", str(file))
+        promise(happens(lambda: node.holds(bump), 20), "a restore does not bring the bump back")
 
 
 @case
