@@ -49,7 +49,38 @@ pub(super) fn missing_from(
 /// The ancestors of `record` that confirmed in the last few blocks, as far as they fit, and whether it may
 /// have left out any.
 pub(super) fn recently_confirmed(record: &Record, chain: &dyn ChainView) -> (Vec<Tx>, bool) {
-    let min_height = (chain.tip().height + 1).saturating_sub(MAX_CONFIRMATIONS);
+    confirmed_from((chain.tip().height + 1).saturating_sub(MAX_CONFIRMATIONS), record, chain)
+}
+
+/// The same for a record that was saved at an unknown height. If not all fit, the latest come first.
+pub(super) fn latest_confirmed(record: &Record, chain: &dyn ChainView) -> Vec<Tx> {
+    let (mut older, is_partial) = confirmed_from(0, record, chain);
+    let (mut latest, mut too_low, mut fitting) = (Vec::new(), 0u32, chain.tip().height + 1);
+    while is_partial && too_low + 1 < fitting {
+        let height = too_low.midpoint(fitting);
+        match confirmed_from(height, record, chain) {
+            (all, false) => (latest, fitting) = (all, height),
+            (some, true) => (older, too_low) = (some, height),
+        }
+    }
+    filled_up(latest, older)
+}
+
+/// Confirmed ancestors, and as many `others` as fit beside them.
+pub(super) fn filled_up(mut kept: Vec<Tx>, others: Vec<Tx>) -> Vec<Tx> {
+    let mut room = MAX_CONFIRMED_BYTES.saturating_sub(kept.iter().map(|tx| tx.bytes().len()).sum());
+    for tx in others {
+        if find_tx(&kept, &tx.txid()).is_none()
+            && let Some(left) = room.checked_sub(tx.bytes().len())
+        {
+            room = left;
+            kept.push(tx);
+        }
+    }
+    kept
+}
+
+fn confirmed_from(min_height: u32, record: &Record, chain: &dyn ChainView) -> (Vec<Tx>, bool) {
     let (mut lookups_left, mut bytes_left) = (MAX_CONFIRMED_LOOKUPS, MAX_CONFIRMED_BYTES);
     let mut misfits = 0;
     let coins = record.all_txs().flat_map(Tx::outpoints);

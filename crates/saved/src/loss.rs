@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use ferro_chain::ChainView;
 
+use super::ancestors::latest_confirmed;
 use super::catalog::RecordSlot;
-use super::disk::format::Body;
+use super::disk::format::{Body, EncodedTxs};
 use super::record::Record;
 use super::{Incomplete, Saved};
 
@@ -34,7 +35,9 @@ impl Saved {
                 let own =
                     record.ancestors.iter().filter(|tx| !records.shared.loans(slot).contains(tx));
                 record.ancestors = own.cloned().collect();
-                Some(Body::new(record, Default::default()))
+                // Memory does not hold these.
+                let confirmed = EncodedTxs::new(&latest_confirmed(&record, chain));
+                Some(Body::new(record, confirmed))
             };
             let Some(body) = records.read(slot).ok().or_else(from_memory) else {
                 lost.push(slot);

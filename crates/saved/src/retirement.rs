@@ -73,6 +73,7 @@ impl Reconciler {
         self.work_queue.remove(self.records.catalog.rank(slot));
         self.work_queue.unmark_bulky(slot, &self.records.catalog);
         self.ladders.remove(slot);
+        self.scanner.unreadable.remove(&slot);
         self.records.remove(slot, record);
     }
 

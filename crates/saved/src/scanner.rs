@@ -57,6 +57,10 @@ pub(super) struct BlockScanner {
     /// The last height below all the blocks that it reads from the disk.
     fork_height: Option<u32>,
     recalled: Vec<Recalled>,
+    /// The records whose last reconciliation ended in a failed read. They may still need the undone blocks.
+    pub(super) unreadable: BTreeSet<RecordSlot>,
+    /// The lowest of the undone blocks that are kept only for those.
+    kept_height: Option<u32>,
     /// The conflicts in these blocks that each record's clients have been told of.
     pub(super) told: BTreeSet<(RecordSlot, Txid)>,
 }
@@ -179,10 +183,20 @@ impl BlockScanner {
         self.unread.is_empty() && self.connected.is_empty() && self.fork_height.is_none()
     }
 
+    /// Lets go of the blocks, now that no record is due. Returns whether any were new.
+    pub(super) fn finish(&mut self) -> bool {
+        let (had_news, kept_height) = (!self.is_idle(), self.lowest_undone_height());
+        let Self { undone, recalled, unreadable, .. } = std::mem::take(self);
+        if !unreadable.is_empty() {
+            *self = Self { undone, recalled, unreadable, kept_height, ..Self::default() };
+        }
+        had_news
+    }
+
     /// The height of the lowest undone block that it may yet read.
     pub(super) fn lowest_undone_height(&self) -> Option<u32> {
         let recalled = self.recalled.iter().map(|block| block.height);
-        recalled.chain(self.fork_height.map(|height| height + 1)).min()
+        recalled.chain(self.kept_height).chain(self.fork_height.map(|height| height + 1)).min()
     }
 
     /// Takes the blocks that earlier runs undid. They wake nobody: a start reconciles every record.

@@ -73,7 +73,7 @@ impl Schedule {
         reconciler.records.cache.demote_departed(&reconciler.records.catalog);
         if !reconciler.scanner.is_reading() && !reconciler.work_queue.has_due() {
             // Every record that the blocks concern has been reconciled, so they are no longer needed.
-            if !std::mem::take(&mut reconciler.scanner).is_idle() {
+            if reconciler.scanner.finish() {
                 wakeups::tip_followed(reconciler, cx);
                 self.startup_index =
                     self.startup_index.take().or_else(|| IndexWalk::begin(&reconciler.records));
@@ -163,7 +163,7 @@ impl Schedule {
                     tracing::error!(%error, "a saved package cannot be read; will try again");
                 }
                 reconciler.work_queue.remove(reconciler.records.catalog.rank(slot));
-                reconciler.defer(slot, cx.clock.now);
+                reconciler.read_again_later(slot, cx.clock.now);
             }
         }
         let was_offered = reconciler.records.catalog.get(slot).is_some_and(|entry| entry.is_open());

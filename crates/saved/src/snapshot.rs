@@ -40,8 +40,18 @@ impl Snapshot {
 
     /// Puts the records in a listing's order, so that a restore saves the best first. It takes too long
     /// for the main loop.
+    ///
+    /// But remainders follow the conflicted records, by which alone a node can tell that they were abandoned.
     pub fn sort(&mut self) {
-        self.entries.sort_by_cached_key(rank_of);
+        self.entries.sort_by_cached_key(|entry| {
+            let is_confirmed = entry.is_wanted() && !entry.is_open() && !entry.is_conflicted();
+            (
+                is_confirmed,
+                entry.is_remainder,
+                entry.is_remainder && entry.is_open(),
+                rank_of(entry),
+            )
+        });
         self.watches.sort();
     }
 

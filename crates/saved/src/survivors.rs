@@ -140,7 +140,7 @@ impl Records {
         Ok(found)
     }
 
-    fn find_remainders(
+    pub(super) fn find_remainders(
         &self,
         whole: &Record,
         found: &mut BTreeSet<RecordSlot>,

@@ -15,7 +15,7 @@ use super::stop::Stop;
 use super::strangers;
 use super::unpooled::{self, Passed};
 use super::witnesses::keep_lighter;
-use crate::ancestors::{find_tx, missing_from, parents, pooled_tx, recently_confirmed};
+use crate::ancestors::{filled_up, find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::catalog::{RecordSlot, State};
 use crate::chain_status::{ChainStatus, Outlook, RungOutlook};
 use crate::context::{ClientPackage, Context, worst_chunk};
@@ -369,21 +369,7 @@ pub(super) fn keep_ancestors(Body { record, confirmed_ancestors, .. }: &mut Body
     let recent = confirmed_ancestors.decode();
     let is_recent = |tx: &Tx| recent.iter().any(|other| other.txid() == tx.txid());
     if !confirmed.iter().all(is_recent) {
-        let mut room = limits::MAX_CONFIRMED_BYTES
-            - confirmed
-                .iter()
-                .map(|tx| tx.bytes().len())
-                .sum::<usize>()
-                .min(limits::MAX_CONFIRMED_BYTES);
-        for tx in recent {
-            if !confirmed.contains(&tx)
-                && let Some(left) = room.checked_sub(tx.bytes().len())
-            {
-                room = left;
-                confirmed.push(tx);
-            }
-        }
-        *confirmed_ancestors = EncodedTxs::new(&confirmed);
+        *confirmed_ancestors = EncodedTxs::new(&filled_up(confirmed, recent));
     }
 }
 

@@ -4,14 +4,20 @@
 //! came after it, since each is above those of the related records before it. One that has ended is saved too,
 //! idle, and ends what its call did. So the order of imports does not matter.
 
+use std::collections::BTreeSet;
+
+use ferro_chain::Tx;
+
 use super::draft::{PendingRecord, Then, imported_progress, keep_ancestors, settled_state};
+use super::relations::{Handle, Relations};
 use super::request::ImportOutcome;
 use super::stop::Stop;
-use super::survey::Survey;
+use super::survey::{Survey, is_abandoned_by};
 use super::witnesses::keep_lighter;
+use crate::ancestors::filled_up;
 use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::context::Context;
-use crate::disk::format::{Body, RecordState, Serial};
+use crate::disk::format::{Body, EncodedTxs, RecordState, Serial};
 use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
@@ -69,7 +75,20 @@ fn survey_trusting(
         _ => is_later_by_arming(entry, record, &reconciler.records)
             .unwrap_or_else(|| entry.is_of_group || entry.recency() >= own.recency()),
     };
-    Survey::of(record, &is_later, reconciler, cx)
+    let mut survey = Survey::of(record, &is_later, reconciler, cx)?;
+    let is_abandoned = record_state.is_abandoned
+        || survey.ended_by.is_some_and(|by| is_abandoned_by(record, &catalog[by]));
+    // Its remainders may have come first, and nothing else connects them with its abandonment.
+    if is_abandoned && !survey.is_copy_later && !is_suspect {
+        let mut parts = BTreeSet::new();
+        reconciler.records.find_remainders(record, &mut parts)?;
+        parts.retain(|part| {
+            catalog.is_committed(&catalog[*part]) && catalog[*part].timestamp <= record.timestamp
+        });
+        parts.extend(&survey.ends);
+        survey.ends = Vec::from_iter(parts);
+    }
+    Ok(survey)
 }
 
 /// Whether `entry` came after `import`, if one has fired and the other repeats it or may end it. The arming
@@ -107,7 +126,9 @@ pub(super) fn draft(
     let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
     let stop = |outcome| Err(Reply::Imported(outcome).into());
     if let Some(outcome) = needless(&body.record, survey, catalog) {
-        return stop(outcome);
+        let copy = survey.copy.filter(|copy| !is_parked && catalog[*copy].is_wanted());
+        let mended = copy.map(|copy| with_ancestors_of(&body, copy, reconciler, cx)).transpose()?;
+        return mended.flatten().map_or_else(|| stop(outcome), Ok);
     }
     let (ending, parts) = survey.ending(&body, reconciler, cx)?.unzip();
     // If it had ended when it was listed, its remainders were listed too.
@@ -133,6 +154,41 @@ pub(super) fn draft(
     draft.record_state.progress =
         imported_progress(record_state, draft.repeated(reconciler), reconciler);
     Ok(draft)
+}
+
+/// Saves a later `copy` again with the ancestors that only `import` has, if there are any.
+fn with_ancestors_of(
+    import: &Body,
+    copy: RecordSlot,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Option<PendingRecord>, StorageError> {
+    let (records, held) = (&reconciler.records, reconciler.records.read(copy)?);
+    let is_new =
+        |tx: &Tx| held.record.find(&tx.txid()).or(records.shared.get(&tx.txid())).is_none();
+    let mut confirmed = held.confirmed_ancestors.decode();
+    let count = held.record.ancestors.len() + confirmed.len();
+    confirmed = filled_up(
+        confirmed,
+        import.confirmed_ancestors.decode().into_iter().filter(is_new).collect(),
+    );
+    let added = import.record.ancestors.iter().filter(|tx| is_new(tx));
+    let ancestors = held.record.ancestors.iter().chain(added).cloned().collect();
+    let mut record = Record { ancestors, is_verified: false, ..held.record.clone() };
+    if !shed_excess(&mut record).is_empty() || record.ancestors.len() + confirmed.len() == count {
+        return Ok(None);
+    }
+    let is_settled = records.catalog[copy].state.settled_height().is_some();
+    Ok(Some(PendingRecord {
+        body: Body::new(record, EncodedTxs::new(&confirmed)),
+        record_state: reconciler.record_state(copy, cx.chain),
+        relations: Relations {
+            repeats: Some(Handle::of(copy, &records.catalog)),
+            ends: Vec::new(),
+        },
+        then: Then::Import { is_settled, parts: Vec::new() },
+        needs_blocks: false,
+    }))
 }
 
 /// Gives a record that no pool has judged all that is worth keeping of the copy whose place it takes.

@@ -88,11 +88,7 @@ impl Survey {
             // Whatever was left of the copy is saved already.
             true if later.is_abandoned => (Ending::Abandoned, Vec::new()),
             true => (Ending::Superseded, Vec::new()),
-            false
-                if later.kind == RecordKind::Abandonment || body.record.whole == Some(later.id) =>
-            {
-                (Ending::Abandoned, Vec::new())
-            }
+            false if is_abandoned_by(&body.record, later) => (Ending::Abandoned, Vec::new()),
             false => {
                 let survivors = Survivors::of_bump(&body.record, &*records.get(slot)?);
                 (Ending::Superseded, body.split(survivors, cx.chain))
@@ -207,4 +203,9 @@ impl Survey {
         self.ends.extend(ends.into_iter().filter(|slot| is_live(&records.catalog[*slot])));
         Ok(())
     }
+}
+
+/// Whether the one that a record was [`ended_by`](Survey::ended_by) is no bump or copy.
+pub(super) fn is_abandoned_by(record: &Record, later: &Entry) -> bool {
+    later.kind == RecordKind::Abandonment || record.whole == Some(later.id)
 }

@@ -126,6 +126,12 @@ impl Reconciler {
         self.work_queue.defer(slot, self.ladders.urgency(slot), now);
     }
 
+    /// The same for one that could not be read.
+    pub(super) fn read_again_later(&mut self, slot: RecordSlot, now: Moment) {
+        self.scanner.unreadable.insert(slot);
+        self.defer(slot, now);
+    }
+
     /// Whether another record's signatures can be verified now.
     pub(super) fn can_check(&self) -> bool {
         let most = if self.records.catalog.is_firing() { MAX_FIRING_CHECKS } else { MAX_CHECKS };
@@ -150,6 +156,7 @@ impl Reconciler {
         if self.is_changing(slot) {
             return;
         }
+        self.scanner.unreadable.remove(&slot);
         let judged = self.judge(slot, record, cx);
         if let Ok(Some(judged)) = &judged {
             self.weigh(judged, cx);
@@ -160,7 +167,7 @@ impl Reconciler {
             }
             Ok(Some(judged)) => self.forget_surplus(&judged),
             Ok(None) => {}
-            Err(_) => self.defer(slot, cx.clock.now),
+            Err(_) => self.read_again_later(slot, cx.clock.now),
         }
     }
 

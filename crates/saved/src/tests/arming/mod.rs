@@ -74,7 +74,7 @@ impl Rig {
         (0..2).for_each(|_| if self.log.is_some() { self.commit() } else { self.settle() });
     }
 
-    fn backup(&self) -> Vec<Vec<u8>> {
+    pub(super) fn backup(&self) -> Vec<Vec<u8>> {
         let mut snapshot = self.saved.snapshot();
         snapshot.sort();
         let read = |place| match snapshot.read_watches(place) {
@@ -84,7 +84,7 @@ impl Rig {
         (0..snapshot.count()).map(read).collect()
     }
 
-    fn restore(&mut self, backup: &[Vec<u8>]) {
+    pub(super) fn restore(&mut self, backup: &[Vec<u8>]) {
         for bytes in backup {
             match WatchChange::import(bytes) {
                 Some(change) => self.change(change.unwrap()),
