@@ -58,4 +58,4 @@ A lone builder was killed and started by turns with a sound store and with one f
 
 - Nothing deletes the `.damaged` files.
 - A watchtower's 900,000 records would take over ten seconds to salvage. The start reads the log three times, and then works out every ending before it offers anything.
-- If a bump is lost and the note that it has ended its predecessor is not, neither is offered. The mark tells of that, but the predecessor could be revived.
+- If a bump is lost and the note that it has ended its predecessor is not, neither is offered. The mark tells of that, and [reviving the predecessor could pay twice](bugs/lost-bump-leaves-nothing-offered.md).

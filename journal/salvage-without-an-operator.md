@@ -51,4 +51,4 @@ A relay redials every second at first, and every ten after 200 failures.
 
 - Nothing deletes the `.damaged` files.
 - A node does not take an `.unread` file back, or leave a store that it had no room to salvage, until it is restarted.
-- A record that is written again from memory loses its confirmed ancestors, which only the disk had.
+- A record that is written again from memory lost its confirmed ancestors, which only the disk had. That is [fixed](bugs/rewrite-drops-confirmed-ancestors.md).
