@@ -128,6 +128,14 @@ impl Run<'_> {
             self.books().has_met_late_leader = true;
             group.hurry.notify_waiters();
         }
+        // It would pick the rung for a rival that the block may have ended. Meanwhile the ladder is parked.
+        if may_lack_block
+            && self.calls[first].method == "submitladder"
+            && group.view(View::size) > 1
+        {
+            self.until_worth_asking(leader).await;
+            return false;
+        }
         // Its refusal would be no verdict, and yet would not halt the calls behind it.
         let most = if may_lack_block { 1 } else { usize::MAX };
         let (places, after) = self.begin_try(first, most, |account, _| account.is_open());

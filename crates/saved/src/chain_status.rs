@@ -96,6 +96,20 @@ impl Outlook {
         self.rungs.iter().enumerate().find_map(confirmed).unwrap_or(otherwise)
     }
 
+    /// Why no rung can be offered, if every open one waits for a beaten ancestor.
+    pub(super) fn dormancy(&self) -> Option<Refusal> {
+        let mut open = self.rungs.iter().filter(|rung| rung.is_open());
+        open.next()?.dormancy().filter(|_| open.all(|rung| rung.awaited.is_some()))
+    }
+
+    /// The rungs to choose from. One that waits for a beaten ancestor is among them only if all do.
+    pub(super) fn choices(&self) -> impl Iterator<Item = usize> {
+        let is_dormant = self.dormancy().is_some();
+        (0..self.rungs.len()).filter(move |rung| {
+            self.rungs[*rung].is_open() && (is_dormant || self.rungs[*rung].awaited.is_none())
+        })
+    }
+
     pub(super) fn unknown_parents(&self) -> impl Iterator<Item = Txid> {
         self.rungs.iter().flat_map(|rung| &rung.unknown_parents).copied()
     }

@@ -58,12 +58,23 @@ pub(super) struct ClientPackage {
     pub(super) is_rung: bool,
     /// Whether it is a rung that is saved although it does not outbid the node's other ladders.
     pub(super) is_behind: bool,
+    /// The same, where the saved records that this pool lacks have been counted too.
+    pub(super) is_behind_all: bool,
 }
 
 impl ClientPackage {
     pub(super) fn new(txs: Vec<Tx>, ancestors: Vec<Tx>, max_feerate: Option<FeeRate>) -> Self {
-        let [is_verified, is_lone, is_rung, is_behind] = [false; 4];
-        Self { txs, ancestors, max_feerate, is_verified, is_lone, is_rung, is_behind }
+        let [is_verified, is_lone, is_rung, is_behind, is_behind_all] = [false; 5];
+        Self {
+            txs,
+            ancestors,
+            max_feerate,
+            is_verified,
+            is_lone,
+            is_rung,
+            is_behind,
+            is_behind_all,
+        }
     }
 
     /// Whether the client is to be told that the call failed, although the pool has no objection.

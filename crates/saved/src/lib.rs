@@ -21,7 +21,7 @@
 //! | `checks` | Who waits for signatures to be verified. |
 //! | `reconciler`, `restraint`, `retirement`, `survivors`, `trimmer` | One reconciliation of one record, and how records end. |
 //! | `wakeups`, `loader`, `status`, `outside`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
-//! | `held_queries` | The statuses that wait for a climb to be written. |
+//! | `held_queries`, `held_events` | The statuses and events that wait for a climb to be written. |
 //! | `schedule` | The background work, a slice at a time. |
 //! | `calls` | Submitting, abandoning and importing. |
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
@@ -43,6 +43,7 @@ mod disk;
 mod divergence;
 mod ending;
 mod event;
+mod held_events;
 mod held_queries;
 mod index;
 mod ladder;
@@ -112,6 +113,7 @@ use disk::format::APPLIED_KEY;
 pub use disk::{MemorySaved, SavedReader};
 pub use ending::Ending;
 pub use event::{Event, EventKind};
+use held_events::HeldEvents;
 use held_queries::HeldQuestions;
 pub use held_queries::StatusQuery;
 pub use ladder::base::HeardHeights;
@@ -148,6 +150,7 @@ pub struct Saved {
     calls: Calls,
     schedule: Schedule,
     held_queries: HeldQuestions,
+    held_events: HeldEvents,
     watcher: Watcher,
     disarming: Disarming,
 }
@@ -187,12 +190,13 @@ impl Saved {
             loader::leave_group(&mut reconciler, chain)?;
             calls::salvage::end_again(&mut reconciler, chain)?;
         }
-        let (held_queries, disarming) = Default::default();
+        let (held_queries, held_events, disarming) = Default::default();
         Ok(Self {
             reconciler,
             calls,
             schedule: Schedule::new(settings),
             held_queries,
+            held_events,
             watcher,
             disarming,
         })
@@ -231,6 +235,7 @@ impl Saved {
         cx: &mut Context<'_>,
     ) {
         let store = &mut self.reconciler.records.store;
+        self.held_events.review_soon();
         let is_awaited = store.handle_written(id, &result, cx.clock);
         if self.watcher.awaits(id) {
             self.watcher.handle_written(result, store, cx.chain);
@@ -327,6 +332,7 @@ impl Saved {
     pub fn poll_timeout(&self, is_ready: bool, agreed_height: u32) -> Moment {
         let writes_at =
             self.reconciler.records.store.poll_timeout().min(self.held_queries.poll_timeout());
+        let writes_at = writes_at.min(self.held_events.poll_timeout());
         let writes_at =
             writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
@@ -348,11 +354,12 @@ impl Saved {
         for record in self.reconciler.records.just_saved.drain(..) {
             self.watcher.handle_saved(&record);
         }
+        let events = self.held_events.drain(&mut self.reconciler, now);
         let store = &mut self.reconciler.records.store;
         std::iter::from_fn(|| store.poll_write(ladders, now))
             .map(Output::Write)
             .for_each(&mut push);
-        self.reconciler.events.drain().map(Output::Event).for_each(&mut push);
+        events.into_iter().map(Output::Event).for_each(&mut push);
         self.watcher.drain_events(store).map(Output::Event).for_each(&mut push);
         std::iter::from_fn(|| self.calls.poll_reply())
             .chain(self.watcher.drain_replies())
@@ -392,6 +399,7 @@ impl Saved {
         txid: Txid,
         cx: &mut Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
+        self.held_events.review_soon();
         match status::status(&mut self.reconciler, txid, cx)? {
             None => self.armed_status(txid, cx),
             status => Ok(status),

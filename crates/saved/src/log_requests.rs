@@ -9,8 +9,7 @@ use std::sync::Arc;
 use ferro_chain::{Tx, Txid};
 use ferro_group::Restraint;
 
-use super::catalog::{Entry, RecordSlot, State};
-use super::context::Context;
+use super::catalog::{Entry, RecordSlot};
 use super::disk::format::Serial;
 use super::record::Record;
 use super::record::{PackageId, Timestamp};
@@ -48,32 +47,6 @@ pub(super) struct Withheld {
 }
 
 impl LogRequests {
-    /// The rung that a member may show when it would like `wanted`, and has shown or seen `known`. It asks
-    /// for the rest.
-    pub(super) fn permit(
-        &mut self,
-        entry: &Entry,
-        (wanted, known): (usize, usize),
-        cx: &Context<'_>,
-    ) -> usize {
-        let highest = known.max(entry.logged_rung.into());
-        // One that is late for a block would outbid what that has ended, or pay for what it has confirmed.
-        let Some(log) = cx.log.as_ref().filter(|log| !log.lacks_block()) else {
-            return wanted.min(highest);
-        };
-        // Firing needs no leader, and a ladder's first rung is no climb.
-        let is_firing = entry.was_armed && entry.is_parked() && entry.state == State::Unjudged;
-        if log.leader().is_none() {
-            return if is_firing && highest == 0 { wanted } else { wanted.min(highest) };
-        }
-        // The ending of a ladder from before the group may be at a member that has yet to hand it in.
-        let can_ask = log.is_caught_up() && (entry.is_of_group || log.is_complete());
-        if wanted > highest && can_ask && entry.serial.is_logged() {
-            self.climbs.insert(entry.serial, wanted as u8);
-        }
-        wanted.min(highest)
-    }
-
     /// A call is about to save this record for the first time.
     pub(super) fn note_proposed(&mut self, entry: &Entry) {
         self.unacknowledged.insert((entry.timestamp, entry.id));

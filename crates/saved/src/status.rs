@@ -16,7 +16,6 @@ use super::context::Context;
 use super::reconciler::{Judged, Reconciler};
 use super::record::{RecordKind, Timestamp};
 use super::siblings::{may_be_kept_out, paying_siblings};
-use super::work_queue::Urgency;
 use crate::StorageError;
 
 /// Where a saved package stands, at one moment of the pool and the chain.
@@ -112,7 +111,7 @@ pub struct LocalStatus {
     pub parcel: Option<ParcelId>,
     /// Why this node, if it is a builder, does not hold it. It may be pooled with a heavier witness.
     pub own_refusal: Option<Refusal>,
-    /// The key of its record state, unless any start would find its rung again: by its deadline, or in the chain.
+    /// See [`Reconciler::key_of_climb`].
     pub(super) state_key: Option<u64>,
 }
 
@@ -131,8 +130,7 @@ pub(super) fn status(
         missing = judged.outlook.missing_ancestor();
         let rungs: Vec<_> =
             judged.outlook.rungs.iter().map(|rung| rung.unconfirmed.clone()).collect();
-        let dormancy = judged.outlook.rungs.iter().find_map(RungOutlook::dormancy);
-        is_dormant = dormancy.is_some();
+        let mut dormancies = Vec::from_iter(judged.outlook.rungs.iter().map(RungOutlook::dormancy));
         // A ladder must not be found on a rung that the tip rules out. Any other record that is out
         // keeps its turn, or asking would put it ahead of better ones.
         if record.kind() == RecordKind::Ladder || state != State::Pooled && cx.is_pooled(&rungs[0])
@@ -140,6 +138,8 @@ pub(super) fn status(
             reconciler.place(judged, false, cx);
         }
         let txs = &rungs[reconciler.ladders.shown(slot)];
+        let dormancy = dormancies.swap_remove(reconciler.ladders.shown(slot));
+        is_dormant = dormancy.is_some();
         state =
             if dormancy.is_none() && cx.is_pooled(txs) { State::Pooled } else { State::Waiting };
         refusal = match dormancy {
@@ -168,9 +168,7 @@ pub(super) fn status(
         builders: Builders::default(),
     };
     let parcel = reconciler.records.cache.whole_parcel(slot).filter(|_| !is_dormant);
-    let may_wait = status.state != PackageState::Confirmed
-        && reconciler.ladders.urgency(slot) != Urgency::Pressing;
-    let state_key = may_wait.then(|| reconciler.records.catalog[slot].serial.state_key());
+    let state_key = reconciler.key_of_climb(slot);
     Ok(Some(LocalStatus { status, parcel, own_refusal, state_key }))
 }
 

@@ -147,7 +147,14 @@ pub(super) fn builders_counted(
         }
     } else {
         let least = climb.least();
-        climb.heed_builders(&record, (receipts, builder_count), reconciler.fellows(), cx);
+        let mut doubts = std::mem::take(&mut reconciler.ladders.doubts);
+        doubts.heed(
+            (slot, &record, &mut climb),
+            (receipts, builder_count),
+            reconciler.fellows(),
+            cx,
+        );
+        reconciler.ladders.doubts = doubts;
         reconciler.set_climb(slot, climb, None, cx.chain);
         // The reconciliation also puts it back among those that a higher price wakes.
         if climb.least() > least {

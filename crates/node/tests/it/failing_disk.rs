@@ -298,6 +298,20 @@ fn a_rung_that_a_status_has_told_of_outlasts_a_kill_on_a_slow_disk() {
 }
 
 #[test]
+fn a_rung_that_an_event_has_told_of_outlasts_a_kill_unless_the_disk_hangs() {
+    for (delay_ms, kept) in [(1_000, 2), (1_000_000, 0)] {
+        let mut world = climbing_on_a_slow_disk(delay_ms);
+        let (wallet, txid) = (world.wallet, world.rungs[2].txid());
+        assert_eq!(world.rung_at(0), Some(2));
+        let end = world.rig.now + Duration::from_secs(5);
+        while !world.rig.hosts[wallet].events.iter().any(|event| event.txids.contains(&txid)) {
+            world.rig.turn(end).expect("the climb is told");
+        }
+        assert_eq!(rung_after_a_power_cut(&mut world), Some(kept));
+    }
+}
+
+#[test]
 fn a_status_that_waits_for_the_disk_is_not_refused_for_a_short_pause() {
     // Without a neighbour, the node does not become ready again.
     for is_cut_off in [false, true] {

@@ -45,7 +45,7 @@ pub(super) fn revise_record_state(
 }
 
 /// Where the ladder that a call repeats stands. A new one was not shown, so no block has passed it over.
-fn progress_before(repeated: Option<RecordSlot>, reconciler: &Reconciler) -> Progress {
+pub(super) fn progress_before(repeated: Option<RecordSlot>, reconciler: &Reconciler) -> Progress {
     repeated
         .and_then(|old| reconciler.ladders.get(old))
         .map(|climb| climb.progress)

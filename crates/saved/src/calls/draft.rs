@@ -315,7 +315,11 @@ pub(super) fn first_rung(
 ) -> (usize, ClientPackage) {
     let mut climb = Climb::new(record, record_state.progress).expect("it is a ladder");
     let outlook = Outlook::of(record, cx.pool, cx.chain);
-    let (mut rung, mut is_behind) = (record.rung_count() - 1, false);
+    let (mut rung, mut is_behind, mut is_behind_all) = (record.rung_count() - 1, false, false);
+    let package_of = |rung| {
+        let package = rung_package(ladder, rung, ancestors);
+        ClientPackage { is_verified: has_verified(record, &package.txs), ..package }
+    };
     match outlook.chain_status() {
         ChainStatus::Confirmed { rung: confirmed, .. } => {
             climb.settle(Some(confirmed));
@@ -337,20 +341,14 @@ pub(super) fn first_rung(
             if choice.is_acceptable || choice.is_behind() {
                 choice.rung = choice.rung.max(least);
                 (rung, is_behind) = (choice.rung, choice.is_behind());
+                is_behind_all = unpooled::refusal(&package_of(rung), reconciler, cx)
+                    .is_some_and(|refusal| contender.waits_for(&refusal, cx).is_some());
                 climb.show(&choice, cx);
                 record_state.progress = climb.progress;
             }
         }
     }
-    let client_package = rung_package(ladder, rung, ancestors);
-    (
-        rung,
-        ClientPackage {
-            is_verified: has_verified(record, &client_package.txs),
-            is_behind,
-            ..client_package
-        },
-    )
+    (rung, ClientPackage { is_behind, is_behind_all, ..package_of(rung) })
 }
 
 /// Gives a repeat the ancestors of the record whose place it takes. Those that have confirmed since may

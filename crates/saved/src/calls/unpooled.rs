@@ -37,6 +37,7 @@ pub(super) fn test(
     let own = cx.test_package(package);
     let own = own.map(|verdict| Passed { gain_sat: verdict.accepted.fee_gain_sat(), verdict });
     let may_replace = match &own {
+        _ if package.is_behind_all => false,
         Ok(passed) => passed.verdict.accepted.has_added(),
         Err(refusal) => refusal.reason.is_fee(),
     };
@@ -70,12 +71,17 @@ pub(super) fn submit(
     reconciler: &Reconciler,
     cx: &mut Context<'_>,
 ) -> Result<BidAccepted, Refusal> {
-    if !candidates(package, &reconciler.records.catalog, cx).is_empty()
-        && let Ok(Err(refusal)) = test(package, reconciler, cx)
-    {
-        return Err(refusal);
-    }
-    cx.submit_package(package)
+    refusal(package, reconciler, cx).map_or_else(|| cx.submit_package(package), Err)
+}
+
+/// What [`test`] objects to a package that may have such rivals.
+pub(super) fn refusal(
+    package: &ClientPackage,
+    reconciler: &Reconciler,
+    cx: &mut Context<'_>,
+) -> Option<Refusal> {
+    candidates(package, &reconciler.records.catalog, cx).first()?;
+    test(package, reconciler, cx).ok()?.err()
 }
 
 /// The families of saved transactions that `package` may replace, and that this pool or the builders would take.

@@ -10,7 +10,6 @@ use super::Alarm;
 use super::climb::Climb;
 use super::fellows::{Ahead, Fellows, double_spends, safe_price};
 use super::outcome::{Choice, Hindrance};
-use crate::ancestors::pooled_tx;
 use crate::chain_status::Outlook;
 use crate::context::{Context, worst_chunk};
 use crate::record::Record;
@@ -49,8 +48,8 @@ pub(crate) fn review(ladder: &Contender<'_>, climb: &mut Climb, cx: &mut Context
 /// that only its [`Fellows`] keep out of the next block.
 fn choose(ladder: &Contender<'_>, climb: &Climb, cx: &mut Context<'_>) -> Choice {
     let outlook = ladder.outlook;
-    let open = (0..outlook.rungs.len()).filter(|rung| outlook.rungs[*rung].is_open());
-    let (below, above): (Vec<usize>, Vec<usize>) = open.partition(|rung| *rung < climb.least());
+    let (below, above): (Vec<usize>, Vec<usize>) =
+        outlook.choices().partition(|rung| *rung < climb.least());
     let txs = |rung: usize| &outlook.rungs[rung].unconfirmed;
     let (mut blockers, mut acceptable) = (Blockers::default(), None);
     let (mut behind, mut is_outbid) = (None, false);
@@ -133,10 +132,11 @@ impl Contender<'_> {
     }
 
     /// The ladders to wait for on a rung with this refusal. That rung must pay for the next block too.
-    fn waits_for(&self, refusal: &Refusal, cx: &Context<'_>) -> Option<Ahead> {
+    pub fn waits_for(&self, refusal: &Refusal, cx: &Context<'_>) -> Option<Ahead> {
         let own = refusal.feerate.filter(|own| own.cmp_rate(safe_price(cx)).is_ge())?;
-        let ahead = self.fellows.ahead_of(self.record, refusal, cx)?;
-        let mut conflicts = refusal.conflicts.iter().filter_map(|txid| pooled_tx(cx.pool, txid));
+        let ahead = self.fellows.ahead_of(self.record, refusal, cx).filter(|it| !it.has_unknown)?;
+        let mut conflicts =
+            refusal.conflicts.iter().filter_map(|txid| self.fellows.known_tx(*txid, cx));
         let is_bump = self.is_first_call && conflicts.any(|tx| double_spends(self.record, &tx));
         (!is_bump).then(|| Ahead { priority: ahead.priority.min(own.into()), ..ahead })
     }

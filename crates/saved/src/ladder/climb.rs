@@ -43,6 +43,18 @@ pub(crate) struct Climb {
     is_held: Option<bool>,
     /// The tip at which most of them said that they hold another ladder in its place.
     behind_at_height: Option<u32>,
+    /// The rung that this member's pool picked when it was parked, until it may [start there](super::consent).
+    pub opening: Option<u8>,
+    /// Since when this follower has waited for its leader to let it go to the top.
+    pub(super) pressed_since: Option<Moment>,
+}
+
+/// What a ladder [still waits for](super::doubts) before it heeds a refusal.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    /// Meanwhile an unknown conflict beside another ladder counts as a bystander.
+    pub for_gossip: bool,
+    pub for_the_leader: bool,
 }
 
 impl Climb {
@@ -56,6 +68,8 @@ impl Climb {
             deadline_height,
             top,
             earned: None,
+            opening: None,
+            pressed_since: None,
             steady_until,
             since,
             waits_on,
@@ -70,6 +84,11 @@ impl Climb {
 
     pub fn least(&self) -> usize {
         self.progress.least.into()
+    }
+
+    /// The highest rung that it costs nothing to show, since this node or another has sent it.
+    pub fn known(&self, record: &Record, cx: &Context<'_>) -> usize {
+        pooled_rung(record, cx).unwrap_or(0).max(self.shown())
     }
 
     pub fn rung_count(&self) -> usize {
@@ -175,13 +194,15 @@ impl Climb {
     ///
     /// Among fewer than 20, one builder is that many, and its lie looks just like a pin that only it
     /// holds. So what no other builder confirms is paid only halfway to the top for each block.
-    pub fn heed_builders(
+    ///
+    /// Returns whether its `patience` may have put a climb off.
+    pub(super) fn heed_builders(
         &mut self,
         record: &Record,
         (receipts, builder_count): (&Receipts, usize),
-        fellows: Fellows<'_>,
+        (fellows, patience): (Fellows<'_>, Patience),
         cx: &Context<'_>,
-    ) {
+    ) -> bool {
         let (rungs, shown) = (record.rungs(), self.shown());
         let fees_sat: Vec<_> =
             rungs.iter().map(|rung| record.fee_sat(&rung.child, cx.chain)).collect();
@@ -191,7 +212,14 @@ impl Climb {
             let needed_sat = fees_sat[shown]?.saturating_add(refusal.shortfall_sat?);
             fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|fee_sat| fee_sat >= needed_sat))
         };
-        let mut behind = 0;
+        let (mut behind, mut is_put_off) = (0, false);
+        let mut waits = |refusal: &Refusal| {
+            let ahead = fellows.ahead_of(record, refusal, cx);
+            let ahead = ahead.filter(|ahead| patience.for_gossip || !ahead.has_unknown);
+            behind += usize::from(ahead.is_some());
+            is_put_off |= ahead.is_some_and(|ahead| ahead.has_unknown);
+            ahead.is_some()
+        };
         // A builder that names a higher rung asks for that one. It proves nothing: a txid covers no
         // signature, and can be guessed.
         let mut request = |refusal: &Refusal| match rungs
@@ -199,10 +227,7 @@ impl Climb {
             .rposition(|rung| refusal.conflicts.contains(&rung.child.txid()))
         {
             Some(own) if own > shown => Some((own as u8, true)),
-            _ if fellows.ahead_of(record, refusal, cx).is_some() => {
-                behind += 1;
-                None
-            }
+            _ if waits(refusal) => None,
             _ => Some((rung_to_pay(refusal)? as u8, false)),
         };
         let refusals = receipts.refusing.iter().filter(|(_, refusal)| refusal.reason.is_fee());
@@ -212,10 +237,12 @@ impl Climb {
         let is_rash = (2..20).contains(&builder_count)
             && asked.first().is_some_and(|(most, _)| *most > self.lone_reach());
         match asked.get(builder_count / 20 + usize::from(is_rash)) {
+            Some(&(rung, _)) if patience.for_the_leader => is_put_off |= rung > self.progress.least,
             Some(&(rung, _)) if asked.contains(&(rung, true)) => self.follow_copy(rung, cx),
             Some(&(rung, _)) => self.outbid(rung, cx),
             None => {}
         }
+        is_put_off
     }
 
     /// Notes whether the builders hold its rung. `behind` of them hold another ladder in its place.

@@ -33,6 +33,8 @@ pub(crate) struct Ahead {
     pub priority: Priority,
     /// Whether a block that passes them over raises them all.
     pub can_climb: bool,
+    /// Whether there is another conflict, which this node lacks. That may be anything.
+    pub has_unknown: bool,
 }
 
 impl Fellows<'_> {
@@ -49,6 +51,12 @@ impl Fellows<'_> {
         let (mut ahead, mut rungs) = (Vec::new(), BTreeSet::new());
         for txid in others {
             let Some((fellow, rung)) = self.owner_of(*txid) else { continue };
+            let chunk = cx.pool.key_of(txid).and_then(|key| cx.pool.chunk_feerate(key));
+            let priority = chunk.map_or(fellow.priority_of(rung), Priority::from);
+            // Nobody waits for that one. Like any other transaction, it is a rival, a pin or a bystander.
+            if priority < safe_price(cx).into() {
+                continue;
+            }
             for tx in fellow.package(rung) {
                 unexplained.remove(&tx.txid());
             }
@@ -56,12 +64,10 @@ impl Fellows<'_> {
             for tx in fellow.ancestors.iter().filter(|tx| !double_spends(ladder, tx)) {
                 unexplained.remove(&tx.txid());
             }
-            let chunk = cx.pool.key_of(txid).and_then(|key| cx.pool.chunk_feerate(key));
-            let priority = chunk.map_or(fellow.priority_of(rung), Priority::from);
             rungs.insert(*txid);
-            ahead.push(Ahead { priority, can_climb: rung + 1 < fellow.rung_count() });
+            ahead.push((priority, rung + 1 < fellow.rung_count()));
         }
-        let priority = ahead.iter().map(|rung| rung.priority).min()?;
+        let priority = ahead.iter().map(|(priority, _)| *priority).min()?;
         let own = ladder.submitted_txs().chain(&ladder.ancestors);
         let coins = BTreeSet::from_iter(own.flat_map(Tx::outpoints));
         let is_rival = |tx: &Tx| {
@@ -69,14 +75,21 @@ impl Fellows<'_> {
                 && find_tx(&ladder.ancestors, &tx.txid()).is_none()
                 && tx.outpoints().any(|coin| coins.contains(&coin))
         };
-        // What only a builder has may be anything.
-        let is_bystander = |txid: Txid| {
-            pooled_tx(cx.pool, &txid).or_else(|| self.submitted(txid)).is_some_and(|tx| {
-                !is_rival(&tx) && !parents(&tx).any(|parent| rungs.contains(&parent))
-            })
-        };
-        (priority >= safe_price(cx).into() && unexplained.into_iter().all(is_bystander))
-            .then(|| Ahead { priority, can_climb: ahead.iter().all(|rung| rung.can_climb) })
+        let mut has_unknown = false;
+        for txid in unexplained {
+            match self.known_tx(txid, cx) {
+                Some(tx) if is_rival(&tx) || parents(&tx).any(|it| rungs.contains(&it)) => {
+                    return None;
+                }
+                Some(_) => {}
+                None => has_unknown = true,
+            }
+        }
+        Some(Ahead {
+            priority,
+            can_climb: ahead.iter().all(|(_, can_climb)| *can_climb),
+            has_unknown,
+        })
     }
 
     /// The ladder of which this is a rung. It may have confirmed since a builder named it.
@@ -87,9 +100,11 @@ impl Fellows<'_> {
         })
     }
 
-    /// A ladder's transaction. The parent of one that waits may be in a builder's pool, and not in this one.
-    fn submitted(self, txid: Txid) -> Option<Tx> {
-        self.search(txid, |ladder| ladder.submitted_txs().find(|tx| tx.txid() == txid).cloned())
+    /// A pooled transaction, or a ladder's. That may be in a builder's pool, and not in this one.
+    pub(super) fn known_tx(self, txid: Txid, cx: &Context<'_>) -> Option<Tx> {
+        let submitted =
+            |ladder: Arc<Record>| ladder.submitted_txs().find(|tx| tx.txid() == txid).cloned();
+        pooled_tx(cx.pool, &txid).or_else(|| self.search(txid, submitted))
     }
 
     /// The first thing that `pick` finds in a ladder that may have this transaction.

@@ -2,11 +2,15 @@
 //!
 //! [`climb`] keeps the lowest rung that will do, which blocks, builders, the deadline and copies on
 //! other nodes only ever raise. [`base`] says which blocks are too old to. [`choice`] picks the rung
-//! to show, given that and the pool. [`fellows`] keeps the ladders of one node from outbidding each other.
+//! to show, given that and the pool. [`fellows`] keeps the ladders of one node from outbidding each other,
+//! and [`doubts`] from doing so for a transaction that the node has yet to see. [`consent`] says how far a
+//! group lets one member go.
 
 pub(super) mod base;
 pub(super) mod choice;
 pub(super) mod climb;
+pub(super) mod consent;
+mod doubts;
 pub(super) mod fellows;
 pub(super) mod outcome;
 pub(super) mod vetting;
@@ -23,6 +27,7 @@ use super::catalog::RecordSlot;
 use super::context::Context;
 use super::work_queue::Urgency;
 use climb::{BLOCKS_ON_TOP, Climb};
+use doubts::Doubts;
 
 /// How often the ladders that could still climb are compared with the price of the next block.
 const MARKET_CHECK: Duration = Duration::from_millis(500);
@@ -47,6 +52,7 @@ pub(super) struct Ladders {
     awaiting: BTreeSet<(Round, RecordSlot)>,
     /// The last question that they have answered.
     answered: Round,
+    pub(super) doubts: Doubts,
 }
 
 #[derive(Debug)]
@@ -94,7 +100,7 @@ impl Ladders {
         is_open: bool,
         alarm: Option<Alarm>,
     ) {
-        self.remove(slot);
+        self.unlist(slot);
         self.behind.extend((is_open && climb.waits_on.is_some()).then_some(slot));
         self.has_closed_one |= !is_open && !self.behind.is_empty();
         self.deadlines.extend(is_open.then_some((climb.deadline_height, slot)));
@@ -104,6 +110,11 @@ impl Ladders {
     }
 
     pub(super) fn remove(&mut self, slot: RecordSlot) {
+        self.doubts.forget(slot);
+        self.unlist(slot);
+    }
+
+    fn unlist(&mut self, slot: RecordSlot) {
         let Some(Ladder { climb, alarm, awaited }) = self.by_slot.remove(&slot) else { return };
         self.deadlines.remove(&(climb.deadline_height, slot));
         self.climbing.remove(&slot);
@@ -112,7 +123,7 @@ impl Ladders {
         awaited.map(|round| self.awaiting.remove(&(round, slot)));
     }
 
-    /// The builders hold a ladder's rung. Returns whether it must be reconciled for their blocks to raise it.
+    /// No builder refuses a ladder's rung. Returns whether it must be reconciled for their blocks to raise it.
     pub(super) fn note_delivery(
         &mut self,
         slot: RecordSlot,
@@ -120,6 +131,7 @@ impl Ladders {
         cx: &Context<'_>,
     ) -> bool {
         let Some(Ladder { climb, .. }) = self.by_slot.get_mut(&slot) else { return false };
+        self.doubts.forget(slot);
         climb.note_receipts(receipts, 0, cx);
         climb.progress.counted_height.is_none() && self.climbing.contains(&slot)
     }

@@ -30,10 +30,9 @@ impl Reconciler {
         {
             return Ok(judged);
         }
-        // A ladder that waits does not climb, so it must not wait for what only some rungs need.
         let is_to_be_offered = |tx: &&Tx| {
             !cx.pool.contains(&tx.txid())
-                && outlook.rungs.iter().all(|rung| rung.unconfirmed.contains(tx))
+                && outlook.rungs.iter().any(|rung| rung.unconfirmed.contains(tx))
         };
         let mut beaten = record.beaten.to_vec();
         for ancestor in record.ancestors.iter().filter(is_to_be_offered) {

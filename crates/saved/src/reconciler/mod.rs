@@ -27,13 +27,14 @@ use super::disk::format::RecordState;
 use super::disk::progress::Progress;
 use super::event::{EventKind, Events};
 use super::ladder::choice::{Contender, review};
-use super::ladder::climb::{self, Climb};
+use super::ladder::climb::Climb;
+use super::ladder::consent::Consent;
 use super::ladder::fellows::Fellows;
 use super::ladder::outcome::Choice;
 use super::ladder::{Alarm, Ladders};
 use super::log_requests::LogRequests;
 use super::offer::offer;
-use super::record::{Record, Terms};
+use super::record::{Record, Terms, Timestamp};
 use super::records::Records;
 use super::scanner::BlockScanner;
 use super::siblings;
@@ -227,8 +228,7 @@ impl Reconciler {
             self.tell_of_pooled_rivals(slot, &record, unconfirmed, cx.pool);
         }
         let old_rung = self.ladders.shown(slot);
-        let dormancy = outlook.rungs.iter().find_map(RungOutlook::dormancy);
-        let mut blockers = match dormancy {
+        let mut blockers = match outlook.dormancy() {
             None => self.review_ladder(slot, &record, &outlook, is_new, cx),
             // Its rungs must not bid against the package that has replaced their parent.
             Some(_) => {
@@ -242,7 +242,7 @@ impl Reconciler {
         self.ladders.await_base(slot, cx);
         let rung = self.ladders.shown(slot);
         let has_climbed = rung != old_rung;
-        let missing = outlook.missing_ancestor();
+        let (missing, dormancy) = (outlook.missing_ancestor(), outlook.rungs[rung].dormancy());
         let txs = outlook.rungs.swap_remove(rung).unconfirmed;
         let was_pooled = cx.is_pooled(&txs);
         let refusal = match was_pooled {
@@ -300,6 +300,16 @@ impl Reconciler {
             logged_rung: entry.logged_rung,
             progress,
         }
+    }
+
+    /// The key of a record's state, unless its rung has ceased to matter or any start would find that again: by its
+    /// deadline, or in the chain.
+    pub(super) fn key_of_climb(&self, slot: RecordSlot) -> Option<u64> {
+        let entry = &self.records.catalog[slot];
+        let may_be_lost = entry.is_wanted()
+            && !matches!(entry.state, State::Confirmed { .. })
+            && self.ladders.urgency(slot) != Urgency::Pressing;
+        may_be_lost.then(|| entry.serial.state_key())
     }
 
     /// The ladders that another may have to wait behind.
@@ -508,21 +518,30 @@ impl Reconciler {
             climb.resume(cx.clock.now);
         }
         let siblings = &siblings::of_ladder(record, &self.records, cx.pool, cx.chain);
-        let fellows = self.fellows();
-        let ladder = Contender { record, outlook, siblings, fellows, is_first_call: false };
+        let fellows = Fellows { records: &self.records, proposed: &self.log_requests.ladders };
+        let is_doubting = self.ladders.doubts.review((slot, record, &mut climb), fellows, cx);
+        let entry = &self.records.catalog[slot];
+        let is_opening =
+            entry.is_parked() && entry.state == State::Unjudged && (is_new || entry.was_armed);
+        let is_first_call = (is_opening || climb.opening.is_some())
+            && !entry.was_armed
+            && record.repeats_since == Timestamp(0);
+        let ladder = Contender { record, outlook, siblings, fellows, is_first_call };
         let mut choice = review(&ladder, &mut climb, cx);
-        // It costs nothing to show a rung that another node has sent.
-        let known = climb::pooled_rung(record, cx).unwrap_or(0).max(climb.shown());
-        let serial = self.records.catalog[slot].serial;
-        let has_time = self.ladders.urgency(slot) != Urgency::Pressing;
-        if has_time && self.incomplete.is_some_and(|mark| mark.doubts(serial)) {
-            choice = Choice { rung: known, alarm: None, blockers: Blockers::default(), ..choice };
-        } else if has_time && cx.log.is_some() {
-            let permitted =
-                self.log_requests.permit(&self.records.catalog[slot], (choice.rung, known), cx);
-            // The request may be lost, so it is reconciled again in any case.
-            choice.blockers.is_incomplete |=
-                std::mem::replace(&mut choice.rung, permitted) > permitted;
+        choice.blockers.is_incomplete |= is_doubting;
+        let is_pressing = self.ladders.urgency(slot) == Urgency::Pressing;
+        if !is_pressing && self.incomplete.is_some_and(|mark| mark.doubts(entry.serial)) {
+            let rung = climb.known(record, cx);
+            choice = Choice { rung, alarm: None, blockers: Blockers::default(), ..choice };
+        } else if let Some(log) = cx.log.as_deref() {
+            climb.opening =
+                climb.opening.or((is_opening && climb.least() == 0).then_some(choice.rung as u8));
+            let wish = (choice.rung, is_pressing);
+            let consent = Consent::of((entry, record, outlook), &mut climb, wish, log, cx);
+            self.log_requests.climbs.extend(consent.to_ask.map(|rung| (entry.serial, rung)));
+            // A request may be lost and a leader may change, so it is reconciled again in any case.
+            choice.blockers.is_incomplete |= choice.rung > consent.to_show;
+            choice.rung = consent.to_show;
         }
         climb.show(&choice, cx);
         self.set_climb(slot, climb, choice.alarm, cx.chain);

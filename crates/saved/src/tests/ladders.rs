@@ -1,5 +1,7 @@
 //! When a ladder climbs, and when it must not.
 
+mod beaten;
+mod fellows;
 mod hindrances;
 mod telling;
 

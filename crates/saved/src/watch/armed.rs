@@ -1,10 +1,11 @@
 //! A package or a ladder that sleeps until its parents exist and its locks have ended.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tip, Tx, Txid, rules};
-use ferro_pool::{Pool, Refusal};
+use ferro_pool::{Pool, Reason, Refusal};
 use ferro_wire::{Reader, WireError};
 
 use super::codec::{Codec, codec_of_fields};
@@ -75,14 +76,19 @@ impl Arming {
             return Err(BadLadder::Length);
         }
         let all = || self.txs.iter().chain(children);
-        if let Err(refusal) =
-            pool.vet(&self.package(0), chain).and_then(|()| Ok(limits::check_txs(all())?))
-        {
+        // A rung that has confirmed has spent the others' coins.
+        let has_confirmed = LazyCell::new(|| {
+            children.iter().any(|it| chain.confirmed_height(&it.txid()).is_some())
+        });
+        let vet = |rung| match pool.vet(&self.package(rung), chain) {
+            Err(refusal) if refusal.reason == Reason::MissingInputs && *has_confirmed => Ok(()),
+            verdict => verdict,
+        };
+        if let Err(refusal) = vet(0).and_then(|()| Ok(limits::check_txs(all())?)) {
             return Ok(Err(refusal));
         }
         for rung in 1..children.len() {
-            let verdict = pool.vet(&self.package(rung), chain);
-            verdict.map_err(|refusal| BadLadder::Invalid(rung, Box::new(refusal)))?;
+            vet(rung).map_err(|refusal| BadLadder::Invalid(rung, Box::new(refusal)))?;
         }
         vet_unfunded(children, pool.limits())?;
         Ok(Ok(Armed {

@@ -58,3 +58,61 @@ fn each_block_without_a_leader_costs_a_rung_once_there_is_one() {
         assert_eq!(group.shown(&rungs), Some(5), "{restarts}");
     }
 }
+
+/// A follower alone pools a dear rival of the rungs on coin 1.
+fn with_a_rival_at_a_follower(seed: u64) -> (Group, usize) {
+    let mut group = Group::new(seed);
+    let follower = group.roles()[1];
+    group.rig.carries_gossip = false;
+    group.rig.push_as_stranger(follower, &[vec![spend(Utxo::genesis(1), 50_000)]]);
+    group.run_ms(1_000);
+    assert_eq!(group.rig.node(follower).pool().len(), 1);
+    (group, follower)
+}
+
+fn parked(call: Call) -> Call {
+    Call::Routed(ferro_node::Routing { after: 0, is_parked: true }, call.into())
+}
+
+#[test]
+fn a_followers_own_pool_raises_no_ladder_that_is_logged_or_parked() {
+    for is_parked in [false, true] {
+        let ((mut group, follower), rungs) =
+            (with_a_rival_at_a_follower(11), rungs_on(&Utxo::genesis(1)));
+        match is_parked {
+            true => group.call(follower, parked(ladder(&rungs, 99))),
+            false => group.call(group.roles()[0], ladder(&rungs, 99)),
+        };
+        group.run_ms(5_000);
+        assert_eq!(group.shown(&rungs), Some(0), "{is_parked}");
+    }
+}
+
+#[test]
+fn a_member_without_a_leader_outbids_a_rival_only_from_the_builders_tip() {
+    for (has_rival_died, rung) in [(true, 0), (false, 7)] {
+        let (mut group, rungs) = (Group::new(12), rungs_on(&Utxo::genesis(1)));
+        let member = group.roles()[1];
+        let rival = TxBuilder::new([1, 2].map(Utxo::genesis)).fee_sat(70_000).build();
+        group.call(BUILDER, package(&rival));
+        group.run_ms(3_000);
+        (0..4).filter(|host| *host != member).for_each(|host| group.rig.cut(host, member));
+        group.mine(Vec::from_iter(has_rival_died.then(|| spend(Utxo::genesis(2), 1_000))));
+        group.run_ms(2_000);
+        group.call(member, parked(ladder(&rungs, 99)));
+        group.rig.cuts.retain(|cut| !cut.contains(&BUILDER));
+        group.run_ms(20_000);
+        assert_eq!(group.shown(&rungs), Some(rung), "{has_rival_died}");
+    }
+}
+
+#[test]
+fn a_follower_shows_no_top_rung_of_a_ladder_that_the_log_has_just_ended() {
+    let (mut group, rungs) = (Group::new(13), rungs_on(&Utxo::genesis(1)));
+    group.call_leader(ladder(&rungs, 4));
+    group.run_ms(1_000);
+    assert!(group.submit(&spend(Utxo::genesis(1), 1_500)));
+    group.mine(Vec::new());
+    group.run_ms(5_000);
+    assert_eq!(group.shown(&rungs), None);
+}

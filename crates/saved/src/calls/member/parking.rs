@@ -13,8 +13,8 @@ use ferro_wire::Moment;
 
 use super::entry::LogEntry;
 use super::{BYTES_PER_NOTE, log};
-use crate::calls::apply::{Added, add, admit, offer_added};
-use crate::calls::draft::{PendingRecord, keep_ancestors};
+use crate::calls::apply::{Added, add, admit, offer_added, progress_before};
+use crate::calls::draft::{PendingRecord, Then, keep_ancestors};
 use crate::calls::effects::Save;
 use crate::calls::horizon::{Lateness, Position, rise_above_kin};
 use crate::calls::relations::Handle;
@@ -76,7 +76,13 @@ impl Calls {
         cx: &mut Context<'_>,
     ) -> Result<(), Stop> {
         if !matches!(rule(&draft.body, reconciler, cx)?, Ruling::Known) {
-            admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
+            if matches!(draft.then, Then::Climb(..)) {
+                // This pool alone does not decide its rung.
+                draft.record_state.progress =
+                    progress_before(draft.repeated(reconciler), reconciler);
+            } else {
+                admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
+            }
             let added = self.park(draft.body, draft.record_state, reconciler, cx)?;
             offer_added(added, reconciler, cx);
         }

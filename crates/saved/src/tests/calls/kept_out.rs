@@ -5,7 +5,7 @@ use crate::{LadderSubmission, Submitter, Test};
 
 impl Rig {
     /// Makes it a relay whose builders take 2 sat/vB. If it `is_full`, its own pool wants 100.
-    fn into_relay(mut self, is_full: bool) -> Self {
+    pub(in crate::tests) fn into_relay(mut self, is_full: bool) -> Self {
         self.going_price = Some(FeeRate::new(2, 1));
         if is_full {
             self.pool = Self::new(Limits { max_vbytes: 20_000, ..Limits::default() }).pool;

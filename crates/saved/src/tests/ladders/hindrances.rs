@@ -7,7 +7,7 @@ use crate::LadderSubmission;
 use crate::PackageState::{Pooled, Waiting};
 use crate::tests::*;
 
-const FAR: u32 = 500;
+pub(super) const FAR: u32 = 500;
 
 /// Eight children that double their fees.
 pub(super) fn rungs(child: TxBuilder, first_sat: u64) -> Vec<Tx> {
@@ -252,7 +252,7 @@ fn blocks_raise_a_waiting_ladder_for_as_long_as_the_builders_hold_it() {
 }
 
 /// None has climbed, although some must wait.
-fn assert_all_on_first_rungs(rig: &mut Rig, ladders: &[Vec<Tx>]) {
+pub(super) fn assert_all_on_first_rungs(rig: &mut Rig, ladders: &[Vec<Tx>]) {
     let places = Vec::from_iter(ladders.iter().map(|rungs| rig.place_of(rungs)));
     assert!(places.iter().all(|(rung, _)| *rung == 0), "{places:?}");
     assert!(places.contains(&(0, Waiting)));

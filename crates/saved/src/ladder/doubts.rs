@@ -1,0 +1,98 @@
+//! Builders' refusals that a ladder heeds only after a while, since they may be about to be explained.
+//!
+//! A builder names its conflicts by txid. If it names another ladder's rung and a transaction that this node lacks, that
+//! may be a rival or a pin, which must be outbid. More often it is a bystander that has reached the builder first, and
+//! ladders that outbid each other for it would be on their top rungs within a few round trips.
+//!
+//! A group's follower doubts every refusal. Its conflict may be a ladder that the leader has only just saved.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferro_delivery::Receipts;
+use ferro_wire::Moment;
+
+use super::climb::{Climb, Patience};
+use super::fellows::Fellows;
+use crate::catalog::RecordSlot;
+use crate::context::Context;
+use crate::record::Record;
+
+/// How long gossip has to bring a bystander: half of a rescue's ten seconds.
+const FOR_GOSSIP: Duration = Duration::from_secs(5);
+/// How long a leader has to act on the same refusal, or its log to explain it.
+const FOR_THE_LEADER: Duration = Duration::from_secs(1);
+/// Stops wide pins from filling memory. Beyond so many txids, a doubt is settled by the builders' next answer.
+const MAX_CONFLICTS: usize = 1 << 18;
+
+/// A ladder has at most one.
+#[derive(Debug, Default)]
+pub(crate) struct Doubts {
+    by_slot: BTreeMap<RecordSlot, Doubt>,
+    conflicts: usize,
+}
+
+#[derive(Debug)]
+struct Doubt {
+    rung: usize,
+    /// It is kept from one refusal of that rung to the next, so that new transactions cannot put the climb off.
+    since: Moment,
+    /// The answers, and the number of builders, while they are to be heeded again at this tip.
+    answers: Option<(Receipts, usize)>,
+    tip_height: u32,
+}
+
+impl Doubts {
+    /// Has a ladder [heed the builders](Climb::heed_builders) as far as it may yet, and keeps the rest for later.
+    pub fn heed(
+        &mut self,
+        (slot, record, climb): (RecordSlot, &Record, &mut Climb),
+        (receipts, builder_count): (&Receipts, usize),
+        fellows: Fellows<'_>,
+        cx: &Context<'_>,
+    ) {
+        let (now, rung) = (cx.clock.now, climb.shown());
+        let since = self.end(slot).filter(|old| old.rung == rung).map_or(now, |old| old.since);
+        let is_follower = cx.log.as_ref().is_some_and(|log| !log.is_leading());
+        let patience = Patience {
+            for_gossip: now < since + FOR_GOSSIP,
+            for_the_leader: is_follower && now < since + FOR_THE_LEADER,
+        };
+        if climb.heed_builders(record, (receipts, builder_count), (fellows, patience), cx) {
+            let has_room = self.conflicts < MAX_CONFLICTS;
+            let answers = has_room.then(|| (receipts.clone(), builder_count));
+            let doubt = Doubt { rung, since, answers, tip_height: cx.tip_height() };
+            self.conflicts += doubt.conflicts();
+            self.by_slot.insert(slot, doubt);
+        }
+    }
+
+    /// Heeds the answers that were kept. Returns whether that must be done again soon.
+    pub fn review(
+        &mut self,
+        (slot, record, climb): (RecordSlot, &Record, &mut Climb),
+        fellows: Fellows<'_>,
+        cx: &Context<'_>,
+    ) -> bool {
+        let doubt = self.by_slot.get(&slot);
+        let doubt = doubt.filter(|it| (it.rung, it.tip_height) == (climb.shown(), cx.tip_height()));
+        let Some((receipts, count)) = doubt.and_then(|it| it.answers.clone()) else { return false };
+        self.heed((slot, record, climb), (&receipts, count), fellows, cx);
+        self.by_slot.contains_key(&slot)
+    }
+
+    pub fn forget(&mut self, slot: RecordSlot) {
+        self.end(slot);
+    }
+
+    fn end(&mut self, slot: RecordSlot) -> Option<Doubt> {
+        self.by_slot.remove(&slot).inspect(|doubt| self.conflicts -= doubt.conflicts())
+    }
+}
+
+impl Doubt {
+    fn conflicts(&self) -> usize {
+        let refusals = self.answers.iter().flat_map(|(receipts, _)| &receipts.refusing);
+        refusals.map(|(_, refusal)| refusal.conflicts.len().max(1)).sum()
+    }
+}

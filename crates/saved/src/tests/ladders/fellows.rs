@@ -1,0 +1,61 @@
+//! Other ladders that are too cheap for the next block, or that only the builders have room for.
+
+use super::hindrances::{FAR, assert_all_on_first_rungs, outbid_by, relay, rungs};
+use crate::tests::*;
+
+#[test]
+fn a_ladder_that_is_too_cheap_for_a_block_starts_no_fight_in_a_full_cluster() {
+    let mut rig = relay();
+    let payout = spend(&[coin(0)], 20_000).outputs(34).build();
+    assert!(rig.relay(&[&payout]));
+    rig.save_ladder(&[], &[spend(&[Utxo::of(&payout, 0)], 200).build()], FAR);
+    rig.going_price = Some(FeeRate::new(3, 1));
+    let ladders = Vec::from_iter((1..34).map(|vout| {
+        let close = spend(&[Utxo::of(&payout, vout)], 0).build();
+        let rungs = rungs(spend(&[Utxo::of(&close, 0)], 0), 2_000);
+        rig.save_ladder(&[&close], &rungs, FAR);
+        rungs
+    }));
+    assert_all_on_first_rungs(&mut rig, &ladders);
+}
+
+#[test]
+fn calls_at_a_full_relay_raise_no_ladder_over_another() {
+    for rig in [Rig::new(Limits::default()), Rig::leader()] {
+        let mut rig = rig.into_relay(true);
+        let cheat = spend(&[coin(0)], 1_000).outputs(4).version(3).build();
+        let ladder = |vout| rungs(spend(&[Utxo::of(&cheat, vout)], 0).version(3), 1_000);
+        let ladders = Vec::from_iter((0..4).map(ladder));
+        for _ in 0..2 {
+            ladders.iter().for_each(|rungs| rig.save_ladder(&[&cheat], rungs, FAR));
+            assert_all_on_first_rungs(&mut rig, &ladders);
+        }
+    }
+}
+
+/// The rung of a ladder whose builder names another ladder and a payment, of which gossip may tell a little later.
+fn rung_beside_a_builders_bystander(is_gossiped: bool) -> usize {
+    let mut rig = relay();
+    let payout = spend(&[coin(0)], 20_000).outputs(3).build();
+    let [own, other, payments] =
+        [0, 1, 2].map(|vout| rungs(spend(&[Utxo::of(&payout, vout)], 0), 1_000));
+    [&own, &other].into_iter().for_each(|rungs| rig.save_ladder(&[&payout], rungs, FAR));
+    rig.hear_of(&own, outbid_by(&[&other[0], &payments[0]], Some(1_200)));
+    assert!(!is_gossiped || rig.relay(&[&payments[0]]));
+    rig.place_of(&own).0
+}
+
+#[test]
+fn a_bystander_that_reaches_the_builder_first_starts_no_fight() {
+    assert_eq!(rung_beside_a_builders_bystander(true), 0);
+}
+
+#[test]
+#[should_panic(expected = "known bug unseen-bystander-raises-a-ladder")]
+fn a_bystander_that_never_reaches_the_node_starts_no_fight() {
+    assert_eq!(
+        rung_beside_a_builders_bystander(false),
+        0,
+        "known bug unseen-bystander-raises-a-ladder"
+    );
+}
