@@ -263,7 +263,13 @@ impl Record {
 
     /// Whether it must wait for a beaten ancestor to be pooled or confirmed.
     pub fn is_dormant(&self, pool: &Pool) -> bool {
-        let mut txids = self.rungs.iter().flat_map(|rung| &rung.unconfirmed).map(Tx::txid);
+        let mut open = self.rungs.iter().filter(|rung| rung.chain_status == ChainStatus::Open);
+        open.clone().next().is_some() && open.all(|rung| self.lacks_beaten(rung, pool))
+    }
+
+    /// The same for one rung.
+    pub fn lacks_beaten(&self, rung: &Rung, pool: &Pool) -> bool {
+        let mut txids = rung.unconfirmed.iter().map(Tx::txid);
         txids.any(|txid| self.beaten.contains(&txid) && !pool.contains(&txid))
     }
 

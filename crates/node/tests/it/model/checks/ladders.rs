@@ -72,7 +72,9 @@ impl History {
         for (index, rung) in ladder.rungs.iter().enumerate().skip(least) {
             if !self.is_pressing(&climb) && self.is_behind_fellows(ladder, rung) {
                 break;
-            } else if ladder.can_offer(rung) && self.test(&rung.package()).is_ok() {
+            } else if ladder.can_offer(rung, self.node().pool())
+                && self.test(&rung.package()).is_ok()
+            {
                 let detail = format!("it shows rung {shown}, and rung {index} is acceptable");
                 return Err(self.violation(kind, ladder, &detail));
             }

@@ -1,7 +1,7 @@
 //! Promise 6: every open record that the pool would accept is in it.
 
 use ferro_chain::Tx;
-use ferro_pool::{BidAccepted, FeeRate, Reason, Refusal};
+use ferro_pool::{BidAccepted, FeeRate, Pool, Reason, Refusal};
 
 use super::Violation;
 use crate::model::history::History;
@@ -32,7 +32,8 @@ impl History {
             let listed = record.climb.filter(|it| !self.is_pressing(it)).map(|climb| climb.listed);
             let waits_on = listed.filter(|at| self.is_behind_fellows(record, &record.rungs[*at]));
             let rungs = &record.rungs[..waits_on.unwrap_or(record.rungs.len())];
-            for rung in rungs.iter().filter(|rung| record.can_offer(rung)) {
+            let can_offer = |rung: &&Rung| record.can_offer(rung, self.node().pool());
+            for rung in Vec::from_iter(rungs.iter().filter(can_offer)) {
                 self.check_rung_is_refused(record, rung)?;
             }
         }
@@ -156,8 +157,10 @@ impl History {
 
 impl Record {
     /// Whether the rung is open, and the node has all that it takes to offer it.
-    pub(super) fn can_offer(&self, rung: &Rung) -> bool {
-        rung.chain_status == ChainStatus::Open && rung.unconfirmed.iter().all(|tx| self.knows(tx))
+    pub(super) fn can_offer(&self, rung: &Rung, pool: &Pool) -> bool {
+        rung.chain_status == ChainStatus::Open
+            && !self.lacks_beaten(rung, pool)
+            && rung.unconfirmed.iter().all(|tx| self.knows(tx))
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ferro_chain::{AcceptAllVerifier, Tx};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Accepted, Limits, Pool};
+use ferro_pool::{Accepted, Limits, Pool, Reason};
 
 use crate::model::catalog::conflict;
 use crate::model::history::{History, Snapshot};
@@ -48,7 +48,7 @@ impl History {
                 && arrivals.chunks(1).chain(pieces.chunks(1)).all(|arrival| suffices(&txs, arrival))
                 && victims.iter().all(|victim| suffices(&txs, &[&arrivals[..], &[victim]].concat()))
         };
-        record.can_offer(rung)
+        record.can_offer(rung, self.node().pool())
             && (0..pools.len()).all(suffices)
             && self.replaces_kept_out(record, rung)
     }
@@ -61,20 +61,35 @@ impl History {
         sent.map(|record| record.rungs[shown(record)].package()).collect()
     }
 
-    /// A ladder that has just been saved must pay for its conflicts among those, as in a pool with room.
+    /// A ladder that has just been saved must pay for its conflicts among those, as in a pool with room. But it waits
+    /// for another ladder, unless it double-spends that and is submitted for the first time.
     fn replaces_kept_out(&self, record: &Record, rung: &Rung) -> bool {
-        let is_own = |txs: &&Vec<Tx>| record.rungs.iter().any(|rung| rung.package() == **txs);
-        let others = Vec::from_iter(self.span.kept_out.iter().filter(|txs| !is_own(txs)));
-        if others.is_empty() || !record.events.contains(&"saved") {
+        let has =
+            |record: &Record, txs: &[Tx]| record.rungs.iter().any(|rung| rung.package() == txs);
+        let is_repeat = record.climb.is_some_and(|climb| climb.last_shown.is_some())
+            || self.span.kept_out.iter().any(|txs| has(record, txs));
+        let is_to_replace = |txs: &&Vec<Tx>| {
+            let is_ladder = self.records.live().any(|it| it.climb.is_some() && has(it, txs));
+            let is_bump = txs.iter().any(|tx| record.members().any(|own| conflict(own, tx)));
+            !has(record, txs) && (!is_ladder || is_bump && !is_repeat)
+        };
+        if !self.span.kept_out.iter().any(|txs| is_to_replace(&txs))
+            || !record.events.contains(&"saved")
+        {
             return true;
         }
-        let mut pool = self.pool_with_cap(&self.span.pools[0].txs, u32::MAX.into());
-        let mut takes =
-            |txs: &[Tx]| pool.submit(txs, self.node().chain(), Default::default()).is_ok();
-        for txs in others {
-            takes(&Vec::from_iter(txs.iter().map(|tx| self.catalog.with_light_witness(tx))));
-        }
-        takes(&rung.package())
+        let outbids = |others: Vec<&Vec<Tx>>| {
+            let mut pool = self.pool_with_cap(&self.span.pools[0].txs, u32::MAX.into());
+            let mut submit = |txs: &[Tx]| pool.submit(txs, self.node().chain(), Default::default());
+            for txs in others {
+                _ = submit(&Vec::from_iter(
+                    txs.iter().map(|tx| self.catalog.with_light_witness(tx)),
+                ));
+            }
+            let reason = submit(&rung.package()).err().map(|refusal| refusal.reason);
+            !matches!(reason, Some(Reason::InsufficientFee | Reason::ReplacementFailed))
+        };
+        outbids(self.span.kept_out.iter().filter(is_to_replace).collect())
     }
 
     /// What the other open records show, if it conflicts with this rung.
