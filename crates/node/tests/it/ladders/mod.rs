@@ -1,6 +1,7 @@
 //! A ladder at a relay, among real builders and with real timestamps.
 
 mod counting;
+mod crowds;
 mod cut_off;
 mod late_builders;
 mod wide_pins;

@@ -27,11 +27,11 @@ mod supersession;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use checks::Violation;
+pub use checks::Violation;
 use copies::Copies;
 use history::History;
 use liars::{Hardships, Liars};
-use search::{Trial, replay, search};
+pub use search::{Trial, replay, search};
 
 #[test]
 fn one_node_keeps_its_promises() {
