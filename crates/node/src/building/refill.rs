@@ -33,6 +33,13 @@ pub(super) enum Refill {
 }
 
 impl Orders {
+    /// Takes note that the node has missed several blocks.
+    pub(crate) fn handle_absence(&mut self) {
+        if self.refill == Refill::Over {
+            self.refill = Refill::Due { least: Duration::ZERO };
+        }
+    }
+
     /// Says when to look again at whether the pool has refilled.
     pub(super) fn await_refill(&mut self, cx: &mut Context<'_>) -> Moment {
         let now = cx.clock.now;

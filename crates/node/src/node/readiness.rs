@@ -82,6 +82,7 @@ impl Node {
                 Action::DialRequired => self.peers.dial_required(),
                 Action::ReleaseRequired => self.peers.release_required(&mut self.outbox),
                 Action::ResendAbove(height) => self.saved.resend_above(height),
+                Action::Refill => self.orders.handle_absence(),
                 Action::Restart => self.outputs.push_back(Output::Restart),
             }
         }

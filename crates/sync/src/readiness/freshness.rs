@@ -2,17 +2,18 @@
 //!
 //! A node cannot know the tip of the chain, but it can know when it last heard a builder. One that has not
 //! first says so, and then stops answering reads: a client that cannot see a label would be kept on an old tip.
-//! It saves and sends rescues throughout, since those leave as soon as a cut heals.
+//! The further ahead it hears them, the sooner it does both. It saves and sends rescues throughout, since those leave as soon as a cut heals.
 
 use std::time::Duration;
 
-use ferro_chain::ChainView;
-use ferro_relay::heartbeats::{BeatHistory, FRESH_FOR, Freshness};
+use ferro_relay::heartbeats::{FRESH_FOR, Freshness};
 use ferro_wire::Moment;
 
-use super::{Context, Readiness, Unready};
+use super::standing::Standing;
+use super::{Context, LAG, NEWS, RUSH, Readiness, Unready};
+use crate::blocks::FAR_BEHIND;
 
-/// A relay whose tip has been below the builders' for this long is stale, although it hears them.
+/// A node whose tip has been below the builders' for this long is stale, although it hears them.
 const TRAILING: Duration = Duration::from_secs(30);
 /// Reads go on for a block interval after the tip was last borne out, and for this long at least.
 const LEAST_READS: Duration = Duration::from_secs(60);
@@ -21,8 +22,12 @@ const LEAST_READS: Duration = Duration::from_secs(60);
 pub(super) struct Hearing {
     /// The newest word of a ready builder.
     heard_at: Option<Moment>,
-    /// The last moment at which half of those that were heard had no more of the chain than we have now.
+    /// The latest [`Standing::confirmed_at`].
     confirmed_at: Option<Moment>,
+    /// The latest [`Standing::level_at`].
+    level_at: Option<Moment>,
+    /// While they are several blocks ahead: when the time for catching up ends.
+    outrun_at: Option<Moment>,
     /// Whether the builders have been silent, and have not borne out the tip since.
     has_lapsed: bool,
     /// Whether they have ever borne it out, or the operator has.
@@ -34,7 +39,7 @@ pub(super) struct Hearing {
 impl Hearing {
     /// Nothing tells how old the words are that came before.
     pub(super) fn forget(&mut self) {
-        (self.heard_at, self.confirmed_at) = (None, None);
+        (self.heard_at, self.confirmed_at, self.level_at) = (None, None, None);
     }
 }
 
@@ -52,7 +57,8 @@ impl Readiness {
     /// Why the node gives no reads of its chain and its pool, if it gives none.
     pub fn why_no_reads(&self, cx: &Context<'_>) -> Option<Unready> {
         let interval = Duration::from_secs(cx.chain.params().block_interval_s.into());
-        let is_cut_off = !self.is_confirmed_within(cx, interval.max(LEAST_READS));
+        let is_cut_off =
+            self.is_outrun(cx) || !self.is_confirmed_within(cx, interval.max(LEAST_READS));
         self.why_not_ready(cx)
             .or(cx.chain.awaits_new_coins().then(|| Unready::Renewing(self.progress())))
             .or((is_cut_off && self.needs_builders(cx)).then_some(Unready::CutOff))
@@ -60,29 +66,29 @@ impl Readiness {
 
     /// Whether it is a stale relay, whose refusals the blocks that it has missed could undo.
     pub fn doubts_refusals(&self, cx: &Context<'_>) -> bool {
-        self.needs_builders(cx) && self.is_stale(cx) || cx.chain.awaits_new_coins()
+        self.needs_builders(cx) && self.may_lack_blocks(cx) || cx.chain.awaits_new_coins()
     }
 
     /// Takes account of a new word, or a new tip.
     pub fn review_freshness(&mut self, cx: &Context<'_>) {
         let (now, has_lapsed) = (cx.clock.now, self.is_silent(cx));
         let heard_at = cx.fresh_beats().map(|beat| beat.at).max();
-        let heard =
-            |history: &&BeatHistory| history.last_ready().is_some_and(|beat| beat.is_fresh(now));
-        let mut times: Vec<_> = cx
-            .listener
-            .histories()
-            .filter(heard)
-            .map(|history| self.last_level_with(cx, history))
-            .collect();
-        times.sort_unstable();
-        // Of two, one that lies about its height cannot stop the reads.
-        let confirmed_at = times.get(times.len() / 2).copied().flatten();
+        let Standing { confirmed_at, level_at, lead, is_stranded } = Standing::of(cx);
+        let is_news = self.hearing.outrun_at.is_some() || self.is_confirmed_within(cx, NEWS);
+        let grace = match lead {
+            _ if is_stranded => Some(LAG),
+            ..FAR_BEHIND => None,
+            _ if is_news && lead <= RUSH.1 => Some(RUSH.0),
+            _ => Some(LAG),
+        };
         let is_confirmed = confirmed_at.is_some_and(|at| now - at < FRESH_FOR);
 
         let state = &mut self.hearing;
         state.heard_at = state.heard_at.max(heard_at);
         state.confirmed_at = state.confirmed_at.max(confirmed_at);
+        state.level_at = state.level_at.max(level_at);
+        state.outrun_at =
+            grace.map(|grace| state.outrun_at.unwrap_or(Moment::NEVER).min(now + grace));
         state.has_lapsed = (state.has_lapsed || has_lapsed) && !is_confirmed;
         state.has_confirmed |= is_confirmed;
         state.is_assumed &= !is_confirmed;
@@ -98,9 +104,20 @@ impl Readiness {
 
     /// See [`Freshness::is_stale`].
     pub fn is_stale(&self, cx: &Context<'_>) -> bool {
-        let trails = self.hearing.has_lapsed || !self.is_confirmed_within(cx, TRAILING);
-        cx.other_builders() > 0 && (self.is_silent(cx) || trails && !cx.is_builder)
+        let is_level = self.hearing.level_at.is_some_and(|at| cx.clock.now - at < TRAILING);
+        self.may_lack_blocks(cx)
+            || cx.other_builders() > 0 && !is_level
             || cx.chain.awaits_new_coins()
+    }
+
+    /// Whether the builders may have blocks that it lacks, and has not ruled out.
+    fn may_lack_blocks(&self, cx: &Context<'_>) -> bool {
+        let trails = self.hearing.has_lapsed || !self.is_confirmed_within(cx, TRAILING);
+        cx.other_builders() > 0 && (self.is_silent(cx) || trails || self.is_outrun(cx))
+    }
+
+    fn is_outrun(&self, cx: &Context<'_>) -> bool {
+        self.hearing.outrun_at.is_some_and(|at| at <= cx.clock.now)
     }
 
     fn is_silent(&self, cx: &Context<'_>) -> bool {
@@ -114,14 +131,5 @@ impl Readiness {
     /// Each side of a partition goes on making blocks, so a builder answers whatever it hears.
     fn needs_builders(&self, cx: &Context<'_>) -> bool {
         !cx.is_builder && !self.hearing.is_assumed
-    }
-
-    /// The last moment at which a builder had nothing that this node wants and lacks.
-    fn last_level_with(&self, cx: &Context<'_>, history: &BeatHistory) -> Option<Moment> {
-        let (last, height) = (history.last_ready()?, cx.chain.tip().height);
-        match last.status.tip.height <= height || cx.is_ruled_out(&last.status.tip) {
-            true => Some(last.at),
-            false => history.last_at_most(height).map(|(_, at)| at),
-        }
     }
 }

@@ -11,6 +11,7 @@ mod lost_block;
 mod peer_tips;
 mod progress;
 mod seeking;
+mod standing;
 mod unready;
 
 use std::collections::VecDeque;
@@ -91,6 +92,8 @@ pub enum Action {
     ReleaseRequired,
     /// Offer the builders once more the records that have confirmed above this height.
     ResendAbove(u32),
+    /// Read the peers' pools before making a block: the node has missed blocks, and so gossip too.
+    Refill,
     /// Start again, and so connect the chain again.
     Restart,
 }
@@ -121,6 +124,8 @@ pub struct Readiness {
     /// After a pause, the blocks that the node lacks are no news until this moment.
     in_touch_from: Moment,
     trails_since: Moment,
+    /// The tip's height when the node was found to lack several blocks that were no news.
+    fell_behind_at: Option<u32>,
     actions: VecDeque<Action>,
 }
 
@@ -143,6 +148,7 @@ impl Readiness {
             isolated_since: Moment::NEVER,
             in_touch_from: Moment::START,
             trails_since: Moment::NEVER,
+            fell_behind_at: None,
             actions: VecDeque::new(),
         }
     }
@@ -249,12 +255,30 @@ impl Readiness {
         let trails =
             cx.blocks.awaits_blocks_until(cx.chain, now).is_some() || !cx.chain.is_settled();
         self.trails_since = if trails { self.trails_since.min(now) } else { Moment::NEVER };
+        self.review_absence(trails, cx);
         let review_at = self
             .review_state(cx)
             .min(self.review_lost_block(cx))
             .min(self.review_lagging_builders(cx));
         self.review_rival_builders(cx);
         review_at
+    }
+
+    /// A node may catch up too quickly to become unready. Only blocks that join the chain count, since headers are free.
+    fn review_absence(&mut self, trails: bool, cx: &Context<'_>) {
+        let (tip, highest) =
+            (cx.chain.tip().height, cx.chain.tree()[cx.chain.best_header()].height());
+        if self.fell_behind_at.take_if(|from| tip >= *from + FAR_BEHIND).is_some() {
+            self.actions.push_back(Action::Refill);
+        }
+        if !trails {
+            self.fell_behind_at = None;
+        } else if highest >= tip + FAR_BEHIND
+            && self.fell_behind_at.is_none()
+            && !self.is_in_rush(cx)
+        {
+            self.fell_behind_at = Some(tip);
+        }
     }
 
     fn review_state(&mut self, cx: &Context<'_>) -> Moment {

@@ -9,6 +9,7 @@ mod pruned_parents;
 mod rushes;
 mod snapshots;
 mod sources;
+mod standing;
 mod starts;
 mod waking;
 
