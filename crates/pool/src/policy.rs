@@ -31,6 +31,10 @@ pub(crate) fn check_timeless(tx: &Tx, limits: &Limits) -> Result<(), Refusal> {
             "it has 64 bytes without witnesses",
         ));
     }
+    if let Some(input) = tx.inputs().position(|input| ends_in_small_number(&input)) {
+        let detail = format!("input {input}: a signature script must not end in a small number");
+        return Err(Refusal::by_policy(tx, Reason::ScriptFailed, detail));
+    }
     match dust(tx).nth(1) {
         Some(second) => Err(dust_refusal(tx, second, "and only one output may be dust")),
         None => Ok(()),
@@ -117,6 +121,12 @@ pub(crate) fn check_keys(tx: &Tx, spent: &[Coin]) -> Result<(), Refusal> {
         }
         None => Ok(()),
     }
+}
+
+/// A block's rules take such a number for the empty script. They stay so, since a stored chain may hold one.
+fn ends_in_small_number(input: &Input) -> bool {
+    let last = bitcoin::Script::from_bytes(input.script_sig).instructions().last();
+    matches!(last, Some(Ok(step)) if step.opcode().is_some() && step.script_num().is_some())
 }
 
 fn ends_in_long_key(input: &Input) -> bool {
