@@ -24,6 +24,13 @@ groups:
         annotations:
           summary: The group has no leader, so nothing is committed and ladders wait for their deadlines.
 
+      - alert: FerroGatewayFailing
+        expr: ferro_gateway_failing == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Wallets cannot rely on the gateway. Its /health says why.
+
       - alert: FerroCopiesMissing
         expr: ferro_gateway_node_refilled == 0 or ferro_gateway_missing_copies > 0
         for: 5m

@@ -234,6 +234,10 @@ impl SavedReader for Records {
     fn is_full(&self) -> bool {
         self.reader.is_full()
     }
+
+    fn is_unwritable(&self) -> bool {
+        self.reader.is_unwritable()
+    }
 }
 
 fn storage_error(error: SavedError) -> StorageError {

@@ -90,7 +90,7 @@ fn diagnose(gateway: &Gateway, view: &View) -> (&'static str, Vec<String>) {
     warnings.extend(risks(group, view));
     warnings.extend(gateway.certificate.iter().flat_map(Certificate::warnings));
     warnings.extend(gateway.trust.warning());
-    match failure(group, view) {
+    match failure(gateway, view) {
         Some(failure) => ("failing", [warnings, vec![failure]].concat()),
         None => (if warnings.is_empty() { "ok" } else { "degraded" }, warnings),
     }
@@ -145,21 +145,31 @@ fn risks(group: &Group, view: &View) -> Vec<String> {
     risks
 }
 
-fn failure(group: &Group, view: &View) -> Option<String> {
+/// Why wallets cannot rely on the gateway, if they cannot.
+fn failure(gateway: &Gateway, view: &View) -> Option<String> {
+    let group = &gateway.group;
+    if gateway.certificate.as_ref().is_some_and(Certificate::is_refused) {
+        return Some("wallets refuse the gateway's certificate".into());
+    }
     let Some(leader) = view.leader else {
         return Some(
             group.excuse("the group has no leader: rescues are sent, but nothing is committed"),
         );
     };
-    let linked = view.leaders_group()?.members.iter().filter(|member| member.linked).count();
-    if linked < group.copies {
+    let linked = view
+        .leaders_group()
+        .map(|group| group.members.iter().filter(|member| member.linked).count());
+    if let Some(linked) = linked.filter(|linked| *linked < group.copies) {
         return Some(format!(
             "{linked} members are up, and a package needs {} copies",
             group.copies
         ));
     }
-    let is_stale = view.all[leader.member].is_stale();
-    is_stale.then(|| "no node hears a builder, so answers may be stale".into())
+    let leader = &view.all[leader.member];
+    if let Some(why) = leader.info.as_ref().and_then(|info| info.unreliable.as_ref()) {
+        return Some(format!("wallets cannot rely on the leader: {why}"));
+    }
+    leader.is_stale().then(|| "no node hears a builder, so answers may be stale".into())
 }
 
 fn is_refilled(member: &MemberHealth) -> bool {
@@ -200,6 +210,9 @@ fn page(gateway: &Gateway) -> prometheus::Result<String> {
         Gauge::new("ferro_gateway_copies_needed", "The disks that an acknowledgement takes.")?;
     needed.set(group.copies.max(view.size() / 2 + 1) as f64);
     registry.register(Box::new(needed))?;
+    let failing = Gauge::new("ferro_gateway_failing", "Whether /health is 503.")?;
+    failing.set(failure(gateway, &view).is_some().into());
+    registry.register(Box::new(failing))?;
     if let Some(certificate) = &gateway.certificate {
         let expiry = Gauge::new(
             "ferro_certificate_expiry_timestamp_seconds",

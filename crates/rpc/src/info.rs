@@ -34,6 +34,8 @@ pub struct NodeInfo {
     pub max_request_bytes: usize,
     /// What is wrong with the node itself, in words for people.
     pub warnings: Vec<String>,
+    /// Why it might not save a wallet's next call, or might have lost an earlier one.
+    pub unreliable: Option<String>,
     /// Absent on a lone node.
     pub group: Option<GroupInfo>,
 }
@@ -104,7 +106,7 @@ pub struct Trouble {
 /// The result of `getstatus`, from a node or a gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
-    /// As at `/health`.
+    /// As at `/health`, but `degraded` also while a member is down or a renewal has been refused.
     pub status: String,
     /// What an operator must see to.
     pub warnings: Vec<String>,

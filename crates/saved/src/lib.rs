@@ -474,14 +474,16 @@ impl Saved {
         self.reconciler.records.store.reader().is_damaged()
     }
 
-    /// Whether the quota has no room for another rescue.
-    pub fn is_quota_full(&self) -> bool {
-        self.calls.is_quota_full(&self.reconciler)
+    /// Which of a wallet's calls a quota would refuse, in words for the operator.
+    pub fn full_quotas(&self) -> impl Iterator<Item = &'static str> + use<> {
+        let records = &self.reconciler.records;
+        self.calls.full_quota(records).into_iter().chain(self.watcher.full_quotas(records))
     }
 
-    /// When the last write failed, if it did. One that hangs is failing now.
+    /// When the last write failed, if it did. One that hangs is failing now, and so is a disk that takes none.
     pub fn failed_unix_s(&self, clock: Clock) -> Option<u32> {
-        self.reconciler.records.store.failed_unix_s(clock)
+        let store = &self.reconciler.records.store;
+        store.reader().is_unwritable().then(|| clock.unix_s()).or(store.failed_unix_s(clock))
     }
 
     /// The last question to the builders that a ladder waits for. It may have yet to be asked.

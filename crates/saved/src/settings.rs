@@ -1,5 +1,8 @@
 //! Choices about saved packages.
 
+/// A node that has no room for a record of this size counts as full. Most rescues are smaller.
+pub(crate) const USUAL_RECORD_BYTES: u64 = 4 << 10;
+
 /// Choices about saved packages.
 #[derive(Clone, Debug, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]

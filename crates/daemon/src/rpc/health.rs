@@ -18,8 +18,9 @@ const STALE_INTERVALS: u64 = 10;
 const FEW_BUILDERS: &str = "half of the builders or more are not heard";
 /// So does this, since a block that a wallet asks for is fetched at once.
 const FETCHING_OLD_BLOCKS: &str = "old blocks are still being fetched";
-/// How long a failed save is held against the node. Only a save can show that the disk is well
-/// again, and wallets that choose nodes by their health would never ask for one.
+/// A node with this warning may have lost what it acknowledged.
+pub(super) const INCOMPLETE: &str = "the saved records are incomplete";
+/// How long a failed save is held against the node, although the store's own small writes succeed.
 const FAILED_SAVE_S: u64 = 60;
 
 #[derive(Serialize)]
@@ -106,6 +107,7 @@ impl Health {
             (node.why_not_ready().map(|why| why.to_string()), with_groups(node));
         let status = match reason {
             Some(_) => "starting",
+            None if backend.certificate.as_ref().is_some_and(Certificate::is_refused) => "degraded",
             None if warnings
                 .iter()
                 .all(|warning| [FEW_BUILDERS, FETCHING_OLD_BLOCKS].contains(&&**warning)) =>
@@ -114,7 +116,7 @@ impl Health {
             }
             None => "degraded",
         };
-        // Whoever reads this has taken the certificate, so it does not count against the node.
+        // A refused renewal shuts out no wallet.
         warnings.extend(backend.certificate.iter().flat_map(Certificate::warnings));
         // The operator has chosen to go on so, and the node saves and delivers as usual.
         warnings.extend(node.left_out().map(|member| member.to_string()));
@@ -141,7 +143,7 @@ pub(super) fn warnings(node: &Node) -> Vec<&'static str> {
     let freshness = Some(node.freshness()).filter(|_| node.has_started());
     let checks = [
         (chain.is_store_failing() || chain.is_store_hung(), "blocks cannot be written to the disk"),
-        (node.incomplete().is_some(), "the saved records are incomplete"),
+        (node.incomplete().is_some(), INCOMPLETE),
         (chain.is_damaged(), "the chain on the disk is damaged"),
         (node.is_backfill_stuck(), "old blocks are lacking, and no peer sends them"),
         (chain.is_backfilling() && !node.is_backfill_stuck(), FETCHING_OLD_BLOCKS),
@@ -178,8 +180,8 @@ pub(super) fn saving_troubles(node: &Node) -> impl Iterator<Item = &'static str>
     those_that_hold([
         (node.save_failed_unix_s().is_some_and(is_recent), "packages cannot be saved to the disk"),
         (node.is_saved_damaged(), "the saved packages are damaged"),
-        (node.is_quota_full(), "saved packages fill their quota"),
     ])
+    .chain(node.full_quotas())
 }
 
 fn those_that_hold<const N: usize>(checks: [(bool, &str); N]) -> impl Iterator<Item = &str> {

@@ -50,7 +50,15 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
         });
         (status, warnings, members, figures, DiskUse::of(node, shared.keeps_snapshot))
     };
-    let (status, warnings, members, figures, disk_use) = backend.node.read(read).await?;
+    let (status, mut warnings, members, figures, disk_use) = backend.node.read(read).await?;
+    // Wallets can rely on the node in spite of these, but its operator must not restart it.
+    let down = Vec::from_iter(members.iter().filter(|member| member.state == MemberState::Down));
+    warnings.extend(down.iter().map(|member| {
+        format!("{} is down: restart no other member until it is back", member.address)
+    }));
+    let needs_mending = !down.is_empty()
+        || backend.certificate.iter().flat_map(Certificate::warnings).next().is_some();
+    let status = if status == "ok" && needs_mending { "degraded" } else { status };
     let node = Some(Figures { disk: disk_use.on(&backend.file.datadir), ..figures });
     let certificate_expiry = backend.certificate.as_ref().map(Certificate::expiry_unix_s);
     Ok(Status { status: status.into(), warnings, certificate_expiry, node, members })

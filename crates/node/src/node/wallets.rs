@@ -16,9 +16,9 @@ impl Node {
         self.saved.stats()
     }
 
-    /// Whether the quota has no room for another rescue.
-    pub fn is_quota_full(&self) -> bool {
-        self.saved.is_quota_full()
+    /// Which of a wallet's calls a quota would refuse, in words for the operator.
+    pub fn full_quotas(&self) -> impl Iterator<Item = &'static str> + use<> {
+        self.saved.full_quotas()
     }
 
     /// When the last write of saved packages failed, if it did. One that hangs is failing now.

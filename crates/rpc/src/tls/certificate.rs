@@ -6,11 +6,12 @@ use std::sync::Arc;
 use ferro_settings::ConfigError;
 use serde::Deserialize;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::{Error, ServerConfig};
 
 use super::pem::{Claims, PemFile};
-use super::provider;
 use super::renewal::{self, Renewable, Renewed};
+use super::{provider, vetting};
 
 /// The `[tls]` section of a server's file.
 #[derive(Clone, Debug, Deserialize)]
@@ -29,6 +30,8 @@ pub struct Certificate(Arc<Renewed<Identity>>);
 struct Identity {
     acceptor: TlsAcceptor,
     claims: Claims,
+    chain: Vec<CertificateDer<'static>>,
+    flaw: Option<String>,
 }
 
 impl CertificateFiles {
@@ -67,23 +70,28 @@ impl Certificate {
 
     /// What the operator must see to.
     pub fn warnings(&self) -> impl Iterator<Item = String> + use<> {
-        self.0.get().claims.lapse().into_iter().chain(self.0.warning())
+        self.refusal().into_iter().chain(self.0.warning())
+    }
+
+    /// Whether clients refuse the one in use.
+    pub fn is_refused(&self) -> bool {
+        self.refusal().is_some()
+    }
+
+    fn refusal(&self) -> Option<String> {
+        let identity = self.0.get();
+        identity.claims.lapse().or_else(|| identity.flaw.clone())
     }
 }
 
 impl Renewable for Identity {
     fn from_files(files: &[PemFile], old: Option<&Self>) -> Result<Self, ConfigError> {
         let (chain, key) = (files[0].certificates()?, files[1].key()?);
-        let claims = chain.iter().map(Claims::of).collect::<Option<Vec<_>>>();
-        let claims =
-            claims.ok_or_else(|| files[0].error("a certificate in it is damaged"))?.remove(0);
-        // A start takes one that has lapsed: a node must look after its packages even if no client can call.
-        if let Some(objection) = old.and_then(|old| claims.objection(&old.claims)) {
-            return Err(files[0].error(objection));
-        }
+        let claims = Claims::of_chain(&chain)
+            .ok_or_else(|| files[0].error("a certificate in it is damaged"))?;
         let config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain.clone(), key))
             .map_err(|error| match error {
                 Error::InconsistentKeys(_) => {
                     files[1].error("this is not the key of the first certificate in `certificate`")
@@ -93,6 +101,11 @@ impl Renewable for Identity {
                 error => files[1]
                     .error(format!("the key must be RSA, P-256, P-384 or Ed25519 ({error})")),
             })?;
-        Ok(Self { acceptor: Arc::new(config).into(), claims })
+        // A start takes one that clients refuse: a node must look after its packages even if none can call.
+        if let Some(objection) = old.and_then(|old| vetting::objection(&chain, &old.chain)) {
+            return Err(files[0].error(objection));
+        }
+        let flaw = vetting::flaw(&chain, &[]);
+        Ok(Self { acceptor: Arc::new(config).into(), claims, chain, flaw })
     }
 }

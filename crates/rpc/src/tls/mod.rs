@@ -4,6 +4,7 @@ mod certificate;
 mod pem;
 mod renewal;
 mod trust;
+mod vetting;
 
 use std::net::IpAddr;
 use std::sync::Arc;

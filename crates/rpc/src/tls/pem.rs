@@ -22,6 +22,8 @@ pub(super) struct PemFile {
 pub(super) struct Claims {
     pub validity: Validity,
     pub names: BTreeSet<String>,
+    pub subject: Vec<u8>,
+    pub issuer: Vec<u8>,
 }
 
 impl PemFile {
@@ -80,14 +82,21 @@ impl Claims {
             }
             _ => None,
         });
-        Some(Self { validity: parsed.validity().clone(), names: names.collect() })
+        Some(Self {
+            validity: parsed.validity().clone(),
+            names: names.collect(),
+            subject: parsed.subject().as_raw().into(),
+            issuer: parsed.issuer().as_raw().into(),
+        })
     }
 
-    /// Why it must not take the place of `old` in a running server.
-    pub fn objection(&self, old: &Self) -> Option<String> {
-        self.lapse().or_else(|| {
-            let name = old.names.difference(&self.names).next().filter(|_| old.lapse().is_none())?;
-            Some(format!("it lacks the name {name:?}, which the old one has (if you mean that, restart the server)"))
+    /// Those of the first certificate, which is valid only while all the others are.
+    pub fn of_chain(chain: &[CertificateDer<'_>]) -> Option<Self> {
+        chain[1..].iter().try_fold(Self::of(&chain[0])?, |mut first, other| {
+            let (own, other) = (&mut first.validity, Self::of(other)?.validity);
+            own.not_before = own.not_before.max(other.not_before);
+            own.not_after = own.not_after.min(other.not_after);
+            Some(first)
         })
     }
 

@@ -22,8 +22,8 @@ use tokio_rustls::rustls::{
 
 use super::certificate::CertificateFiles;
 use super::pem::{Claims, PemFile};
-use super::provider;
 use super::renewal::{Renewable, Renewed};
+use super::{provider, vetting};
 
 static ALGORITHMS: LazyLock<WebPkiSupportedAlgorithms> =
     LazyLock::new(|| provider().signature_verification_algorithms);
@@ -42,7 +42,7 @@ pub struct Trust {
 
 /// What a server's own files hold.
 struct Own {
-    certificate: Option<CertificateDer<'static>>,
+    chain: Option<Vec<CertificateDer<'static>>>,
     fault: Option<ConfigError>,
 }
 
@@ -61,10 +61,10 @@ impl Trust {
     /// Also the certificate in a server's own files, whatever its names and dates. That is for commands on the
     /// server's machine, which do not call it by its name.
     pub fn with_own(self, files: &CertificateFiles) -> Self {
-        let read = |()| Ok(PemFile::read(&files.certificate)?.certificates()?.remove(0));
+        let read = |()| PemFile::read(&files.certificate)?.certificates();
         // A reader of the settings may have no right to the key.
         let is_sound = if PemFile::read(&files.key).is_ok() { files.check() } else { Ok(()) };
-        let own = Own { certificate: read(()).ok(), fault: is_sound.and_then(read).err() };
+        let own = Own { chain: read(()).ok(), fault: is_sound.and_then(read).err() };
         Self { own: Some(Arc::new(own)), ..self }
     }
 
@@ -95,11 +95,19 @@ impl ServerCertVerifier for Trust {
         _: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        if self.own.as_ref().is_none_or(|own| own.certificate.as_ref() != Some(shown)) {
+        if self
+            .own
+            .as_ref()
+            .is_none_or(|own| own.chain.as_ref().map(|chain| &chain[0]) != Some(shown))
+        {
             let file = self.file.as_ref().map(|file| file.get());
             let verdict =
                 file.as_deref().unwrap_or_else(|| &SYSTEM).verify(shown, chain, name, now);
-            verdict.map_err(|error| self.own.as_ref().map_or(error, |own| own.mismatch(shown)))?;
+            verdict.map_err(|error| {
+                self.own.as_ref().map_or(error, |own| {
+                    own.mismatch(&[std::slice::from_ref(shown), chain].concat())
+                })
+            })?;
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -135,8 +143,8 @@ impl fmt::Debug for Trust {
 
 impl Own {
     /// Why the server has `shown` another certificate.
-    fn mismatch(&self, shown: &CertificateDer<'_>) -> Error {
-        let objection = || Claims::of(self.certificate.as_ref()?)?.objection(&Claims::of(shown)?);
+    fn mismatch(&self, shown: &[CertificateDer<'_>]) -> Error {
+        let objection = || vetting::objection(self.chain.as_ref()?, shown);
         self.fault.as_ref().map(ToString::to_string).or_else(objection).map_or(NOT_ITS_OWN, |why| {
             Error::General(format!("the server keeps its old certificate, since the new one is wrong: {why}. Mend that, or add --ca"))
         })

@@ -115,8 +115,8 @@ impl Calls {
         }
     }
 
-    pub(super) fn is_quota_full(&self, reconciler: &Reconciler) -> bool {
-        self.quota.is_full(&reconciler.records)
+    pub(super) fn full_quota(&self, records: &crate::records::Records) -> Option<&'static str> {
+        self.quota.trouble(&records.stats())
     }
 
     fn pairing(&mut self, submitter: Submitter) -> &mut Pairing {

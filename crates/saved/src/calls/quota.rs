@@ -4,14 +4,11 @@ use std::collections::BTreeMap;
 
 use super::draft::{Admission, PendingRecord, Then};
 use super::relations::Handle;
-use crate::StorageError;
 use crate::catalog::Entry;
 use crate::record::{RecordKind, Submitter};
 use crate::records::Records;
-use crate::settings::SavedSettings;
-
-/// A node that has no room for a record of this size counts as full. Most rescues are smaller.
-const USUAL_RECORD_BYTES: u64 = 4 << 10;
+use crate::settings::{SavedSettings, USUAL_RECORD_BYTES};
+use crate::{SavedStats, StorageError};
 
 /// What a sat of a stranger's fee pays for on disk, as it does for a witness in a block. Other people's transactions
 /// can make a record large for nothing, so the last quarter of the quota is only for records that are paid for.
@@ -22,6 +19,8 @@ pub(super) struct Quota {
     stranger_bytes: u64,
     ended_bytes: u64,
     keep_blocks: u32,
+    /// The size of the last new record of a wallet, if it was refused. Its next may well be as large.
+    refused_bytes: u64,
     /// The bytes that strangers have added beyond what their fees pay for, by the height at which they did.
     /// Settled and ended records count toward no quota, so this is what bounds the free ones among them.
     unpaid: BTreeMap<u32, u64>,
@@ -42,13 +41,17 @@ impl Quota {
             stranger_bytes: settings.stranger_quota_bytes,
             ended_bytes: settings.ended_quota_bytes(),
             keep_blocks: settings.keep_blocks,
+            refused_bytes: 0,
             unpaid: BTreeMap::new(),
         }
     }
 
-    /// Whether a wallet's new rescue would be refused.
-    pub fn is_full(&self, records: &Records) -> bool {
-        records.stats().open_bytes + USUAL_RECORD_BYTES > self.wallet_bytes
+    /// Which of a wallet's new records would be refused, if any would.
+    pub fn trouble(&self, stats: &SavedStats) -> Option<&'static str> {
+        let bytes = USUAL_RECORD_BYTES.max(self.refused_bytes);
+        let refuses = |kind| self.check_new(kind, bytes, stats).is_err();
+        (refuses(RecordKind::Package).then_some("saved packages fill their quota"))
+            .or(refuses(RecordKind::Payment).then_some("payments fill their share of the quota"))
     }
 
     /// Refuses a draft that does not fit.
@@ -60,13 +63,9 @@ impl Quota {
         height: u32,
     ) -> Result<(), StorageError> {
         let bytes = writing.bytes[entry.submitter as usize] + u64::from(entry.disk_bytes);
-        let fits =
-            |what: &str, used_bytes: u64, quota_bytes: u64, (quarters, whose): (u64, &str)| {
-                let most = u128::from(quota_bytes) * u128::from(quarters) / 4;
-                let full = || format!("{what} records fill the {most} bytes that {whose}");
-                let is_within = u128::from(used_bytes + bytes) <= most;
-                is_within.then_some(()).ok_or_else(|| StorageError::Failed(full()))
-            };
+        let fits = |what, used_bytes, quota_bytes, share| {
+            fits(what, used_bytes + bytes, quota_bytes, share)
+        };
         let entry_of = |old: &Handle| old.slot(&records.catalog).map(|slot| records.catalog[slot]);
         let repeated = draft.relations.repeats.as_ref().and_then(entry_of);
         let is_bump = draft.relations.ends.iter().filter_map(entry_of).any(|old| old.is_wanted());
@@ -101,22 +100,40 @@ impl Quota {
         }
         // Some node has accepted an import already, and bumps, abandonments and reorganizations may have
         // taken that one over the same quota.
-        let share = match entry.kind {
-            _ if is_import => (5, "imports may use"),
-            RecordKind::Payment | RecordKind::Abandonment => (3, "payments may use"),
-            RecordKind::Package | RecordKind::Ladder => (4, "saved.quota_bytes allows"),
-        };
+        let share = if is_import { (5, "imports may use") } else { share_of(entry.kind) };
         let is_settled = matches!(draft.then, Then::Import { is_settled: true, .. });
         let is_wanted = entry.is_wanted() && !draft.record_state.is_idle();
+        if is_wanted && !is_import && repeated.is_none() {
+            let verdict = self.check_new(entry.kind, bytes, &stats);
+            // One that no quota this size could be expected to take tells nothing about the node.
+            let is_telling =
+                verdict.is_err() && u64::from(entry.disk_bytes) <= self.wallet_bytes / 16;
+            self.refused_bytes = if is_telling { entry.disk_bytes.into() } else { 0 };
+            return verdict;
+        }
         if is_wanted && !is_settled {
             fits("open", stats.open_bytes, self.wallet_bytes, share)?;
         }
-        // Ended records never keep out a rescue. The trimmer makes room for those.
         if repeated.is_none() && !(is_wanted && entry.kind.is_by_courier()) {
             let share = if is_import { (8, share.1) } else { share };
             fits("ended", stats.ended_bytes, self.ended_bytes, share)?;
         }
         Ok(())
+    }
+
+    /// Refuses a wallet's new record that does not fit.
+    fn check_new(
+        &self,
+        kind: RecordKind,
+        bytes: u64,
+        stats: &SavedStats,
+    ) -> Result<(), StorageError> {
+        fits("open", stats.open_bytes + bytes, self.wallet_bytes, share_of(kind))?;
+        match kind.is_by_courier() {
+            // Ended records never keep out a rescue. The trimmer makes room for those.
+            true => Ok(()),
+            false => fits("ended", stats.ended_bytes + bytes, self.ended_bytes, share_of(kind)),
+        }
     }
 
     /// While a record is kept, strangers may add a quota's worth of bytes for nothing, and their bumps as much again.
@@ -134,6 +151,25 @@ impl Quota {
         *self.unpaid.entry(height).or_default() += bytes;
         Ok(())
     }
+}
+
+/// How many quarters of a quota a wallet's record may use, and that in words.
+fn share_of(kind: RecordKind) -> (u64, &'static str) {
+    match kind {
+        RecordKind::Payment | RecordKind::Abandonment => (3, "payments may use"),
+        RecordKind::Package | RecordKind::Ladder => (4, "saved.quota_bytes allows"),
+    }
+}
+
+fn fits(
+    what: &str,
+    bytes: u64,
+    quota_bytes: u64,
+    (quarters, whose): (u64, &str),
+) -> Result<(), StorageError> {
+    let most = u128::from(quota_bytes) * u128::from(quarters) / 4;
+    let full = || format!("{what} records fill the {most} bytes that {whose}");
+    (u128::from(bytes) <= most).then_some(()).ok_or_else(|| StorageError::Failed(full()))
 }
 
 impl Writing {

@@ -45,6 +45,11 @@ pub trait SavedReader: Debug + Send + Sync {
     fn is_full(&self) -> bool {
         false
     }
+
+    /// Whether the disk has refused the store's own last try at writing.
+    fn is_unwritable(&self) -> bool {
+        false
+    }
 }
 
 /// Saved records in memory, for tests and the simulator.

@@ -32,7 +32,7 @@ pub(super) struct Changes {
     pub replies: Vec<(CallId, Reply)>,
     /// [`WatchChange::disarmed`] of the calls that have just succeeded.
     pub disarmed: BTreeMap<CallId, Vec<(Txid, Option<Premise>)>>,
-    quota: Quota,
+    pub quota: Quota,
     /// For a table that has none yet.
     fresh_id: u64,
 }

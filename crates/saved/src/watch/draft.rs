@@ -57,6 +57,16 @@ impl Quota {
             fired_bytes: 0,
         }
     }
+
+    /// Whether records that have yet to fire may take this much.
+    pub fn allows_armed(self, bytes: u64) -> bool {
+        bytes + self.fired_bytes <= self.armed_bytes
+    }
+
+    /// How many outpoints may be watched beside these.
+    pub fn room_beside(self, watched: usize) -> usize {
+        (self.watched as usize).saturating_sub(watched)
+    }
 }
 
 impl<'a> PendingEntry<'a> {
@@ -139,8 +149,7 @@ impl<'a> PendingEntry<'a> {
             self.table.index.find(subject).filter(|slot| among.contains(Slot(*slot))).count()
         };
         if let item @ Item::Armed(armed) = change.next_item()? {
-            let is_over =
-                self.armed_bytes + quota.fired_bytes + armed.disk_bytes() > quota.armed_bytes;
+            let is_over = !quota.allows_armed(self.armed_bytes + armed.disk_bytes());
             let is_crowded = item
                 .subjects()
                 .any(|subject| sharing(subject, &self.table.armed) >= MAX_ARMED_PER_TXID);
@@ -149,8 +158,7 @@ impl<'a> PendingEntry<'a> {
                 .or(is_crowded.then_some(WatchLimit::Crowded));
             return limit.filter(|_| !self.copy_of(item).is_ok_and(|copy| copy.is_some()));
         }
-        let (room, mut new) =
-            ((quota.watched as usize).saturating_sub(self.watched), BTreeSet::new());
+        let (room, mut new) = (quota.room_beside(self.watched), BTreeSet::new());
         let mut is_new = |coin| {
             !self.added.contains(&RowId::Watch(coin))
                 && sharing(Subject::Coin(coin), &self.table.watches) == 0

@@ -45,6 +45,7 @@ use super::context::Context;
 use super::disk::Store;
 use super::reconciler::Reconciler;
 use super::record::{Premise, Record, Submitter};
+use crate::settings::USUAL_RECORD_BYTES;
 use crate::{CallId, Event, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
 use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
@@ -139,6 +140,22 @@ impl Watcher {
             self.table.doubt_all(store);
         }
         self.scan.start(&mut self.table, store, chain);
+    }
+
+    /// Which quotas would refuse one more watch, or one more armed record of twice the mean size.
+    pub fn full_quotas(
+        &self,
+        records: &crate::records::Records,
+    ) -> impl Iterator<Item = &'static str> + use<> {
+        let mut quota = self.changes.quota;
+        quota.fired_bytes = records.stats().fired_bytes;
+        let WatchStats { watched, armed, armed_bytes } = self.stats();
+        let next_bytes = USUAL_RECORD_BYTES.max(2 * armed_bytes / (armed as u64).max(1));
+        let arming = (!quota.allows_armed(armed_bytes + next_bytes))
+            .then_some("armed records fill their quota");
+        let watching =
+            (quota.room_beside(watched) == 0).then_some("watched outpoints fill their quota");
+        arming.into_iter().chain(watching)
     }
 
     pub fn stats(&self) -> WatchStats {

@@ -275,7 +275,8 @@ impl Log {
         }
     }
 
-    fn write_note(&mut self) -> io::Result<()> {
+    /// Writes the note as it should be. That also tries the disk, and changes no record.
+    pub fn write_note(&mut self) -> io::Result<()> {
         let mut bytes = self.end.to_le_bytes().to_vec();
         append_checksum(&mut bytes, 0, self.newest.secret);
         self.note.write(0, &bytes).map(|()| self.noted_end = self.end)

@@ -228,6 +228,7 @@ fn run_writer(
     let mut clean_from = Instant::now();
     let (mut written_bytes, mut reserve) = (0, Reserve::default());
     let mut sync_note_at: Option<Instant> = None;
+    try_disk(&mut log, &mut reserve);
     loop {
         reserve.pin(spares.pinned_bytes());
         if sync_note_at.take_if(|at| *at <= Instant::now()).is_some() {
@@ -260,12 +261,21 @@ fn run_writer(
             }
             Err(RecvTimeoutError::Timeout) => {
                 // The reader tells of a failure.
-                _ = log.check_not_overwritten();
+                if log.check_not_overwritten().is_ok() && log.reader().is_unwritable() {
+                    try_disk(&mut log, &mut reserve);
+                }
                 0
             }
             Err(RecvTimeoutError::Disconnected) => return,
         };
     }
+}
+
+/// Learns whether the disk takes writes. Wallets that choose nodes by their health would never ask for one.
+fn try_disk(log: &mut Log, reserve: &mut Reserve) {
+    let write = |log: &mut Log| log.write_note().map_err(Failure::Io);
+    let written = if reserve.is_short() { reserve.keep(log, write) } else { write(log) };
+    log.reader().set_unwritable(written.is_err());
 }
 
 /// Stands in for the writer of a log that could not be salvaged. Climbs are still kept as spares.
@@ -311,6 +321,7 @@ fn commit_group(
     };
     let result = result.map_err(|failure| failure.at(log.reader().path()));
     log.reader().set_full(reserve.is_short());
+    log.reader().set_unwritable(result.is_err() || reserve.is_short());
     let lacked_room = !may_borrow && reserve.is_short();
     for write in group {
         let mut result = result.clone();

@@ -26,17 +26,19 @@ pub struct SavedReader {
     /// The position after the last that has failed to read. Cleaning goes on until it has passed that.
     suspect_to: Arc<AtomicU64>,
     is_full: Arc<AtomicBool>,
+    is_unwritable: Arc<AtomicBool>,
 }
 
 impl SavedReader {
     pub(super) fn new(path: &Path, index: Index) -> Self {
-        let (refusal, suspect_to, is_full) = Default::default();
+        let (refusal, suspect_to, is_full, is_unwritable) = Default::default();
         Self {
             path: path.into(),
             index: Arc::new(RwLock::new(index)),
             refusal,
             suspect_to,
             is_full,
+            is_unwritable,
         }
     }
 
@@ -114,6 +116,15 @@ impl SavedReader {
 
     pub(super) fn set_full(&self, is_full: bool) {
         self.is_full.store(is_full, Relaxed);
+    }
+
+    /// Whether the last try at writing failed. The store tries when it opens, and then until a try succeeds.
+    pub fn is_unwritable(&self) -> bool {
+        self.is_unwritable.load(Relaxed)
+    }
+
+    pub(super) fn set_unwritable(&self, is_unwritable: bool) {
+        self.is_unwritable.store(is_unwritable, Relaxed);
     }
 
     pub(super) fn has_suspect_segment(&self) -> bool {

@@ -6,7 +6,7 @@ use ferro_rpc::tls::Certificate;
 
 use crate::rpc::NodeIdentity;
 use crate::rpc::error::Code;
-use crate::rpc::health::warnings;
+use crate::rpc::health::{INCOMPLETE, saving_troubles, warnings};
 use crate::rpc::method::Method;
 use crate::rpc::plan::{Answer, Plan, unexpected};
 use crate::rpc::status;
@@ -19,8 +19,9 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "`{node_id, listen, run, committed, network, ready, readable, may_be_stale, \
                  tip: {hash, height, chainwork}, \
-                 max_request_bytes, warnings, group: {id, role, term, leader, committed, applied, parked, \
-                 fit, awaited, members: [{id, linked, applied}], trouble: {reason, advice}}}`. `group` is \
+                 max_request_bytes, warnings, unreliable, group: {id, role, term, leader, committed, applied, parked, \
+                 fit, awaited, members: [{id, linked, applied}], trouble: {reason, advice}}}`. `unreliable` says why \
+                 wallets cannot count on its records, or is null. `group` is \
                  null on a lone node. `role` is `leader`, `follower`, `candidate`, `recovering` while \
                  the `awaited` members have yet to answer, or `catching-up`. `parked` counts the records \
                  that it offers and that are not in the log yet.",
@@ -75,6 +76,10 @@ fn node_info(node: &Node, identity: NodeIdentity, max_request_bytes: usize) -> N
             .map(String::from)
             .chain(node.left_out().map(|member| member.to_string()))
             .collect(),
+        unreliable: saving_troubles(node)
+            .next()
+            .or(node.incomplete().map(|_| INCOMPLETE))
+            .map(String::from),
         group: node.group().map(|group| group_info(group, node.saved_stats().parked)),
     }
 }
