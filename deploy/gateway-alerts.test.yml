@@ -40,3 +40,16 @@ tests:
           - exp_labels: { severity: page }
             exp_annotations:
               summary: The group has no leader, so nothing is committed and ladders wait for their deadlines.
+
+  - name: a gateway that stays 503 is an alarm
+    interval: 30s
+    input_series:
+      - { series: ferro_gateway_failing, values: 0 1 0 1x5 }
+    alert_rule_test:
+      - { alertname: FerroGatewayFailing, eval_time: 2m }
+      - alertname: FerroGatewayFailing
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Wallets cannot rely on the gateway. Its /health says why.

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-455 of 507 are fixed, and 8 are physical limits.
+477 of 510 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -169,9 +169,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [read-outage-wipes-the-chain](read-outage-wipes-the-chain.md) | 2 | lost data | fixed |
 | [restart-empties-a-backup](restart-empties-a-backup.md) | 2 | lost data | fixed |
 | [restored-firing-outranks-a-later-backup](restored-firing-outranks-a-later-backup.md) | 2 | lost data, broken promise | fixed |
-| [rewrite-drops-confirmed-ancestors](rewrite-drops-confirmed-ancestors.md) | 2 | lost data | **open** |
+| [rewrite-drops-confirmed-ancestors](rewrite-drops-confirmed-ancestors.md) | 2 | lost data | fixed |
 | [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
-| [stale-group-log-undoes-abandonments](stale-group-log-undoes-abandonments.md) | 2 | lost data | **open** |
+| [stale-group-log-undoes-abandonments](stale-group-log-undoes-abandonments.md) | 2 | lost data | fixed |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
 | [displaced-payment-needs-a-courier](displaced-payment-needs-a-courier.md) | 2 | broken promise, security | fixed |
 | [empty-requests-slow-a-snapshot](empty-requests-slow-a-snapshot.md) | 2 | security | **open** |
@@ -210,19 +210,19 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
 | [estimate-paid-by-weight-is-refused](estimate-paid-by-weight-is-refused.md) | 2 | wrong answer | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
-| [full-armed-quota-raises-no-alarm](full-armed-quota-raises-no-alarm.md) | 2 | wrong answer | **open** |
+| [full-armed-quota-raises-no-alarm](full-armed-quota-raises-no-alarm.md) | 2 | wrong answer | fixed |
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
 | [gateway-batch-runs-out-of-order](gateway-batch-runs-out-of-order.md) | 2 | wrong answer | fixed |
 | [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
 | [gateway-denies-a-block-that-one-node-has](gateway-denies-a-block-that-one-node-has.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
 | [gateway-ends-on-a-late-members-event](gateway-ends-on-a-late-members-event.md) | 2 | wrong answer | fixed |
-| [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | **open** |
+| [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [group-refuses-what-its-test-allows](group-refuses-what-its-test-allows.md) | 2 | wrong answer | fixed |
 | [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | fixed |
-| [health-is-ok-below-every-builder](health-is-ok-below-every-builder.md) | 2 | wrong answer | **open** |
-| [health-is-ok-while-payments-are-refused](health-is-ok-while-payments-are-refused.md) | 2 | wrong answer | **open** |
+| [health-is-ok-below-every-builder](health-is-ok-below-every-builder.md) | 2 | wrong answer | fixed |
+| [health-is-ok-while-payments-are-refused](health-is-ok-while-payments-are-refused.md) | 2 | wrong answer | fixed |
 | [hearsay-is-forgotten](hearsay-is-forgotten.md) | 2 | wrong answer | fixed |
 | [hung-disk-is-healthy](hung-disk-is-healthy.md) | 2 | wrong answer | fixed |
 | [island-makes-a-status-sure](island-makes-a-status-sure.md) | 2 | wrong answer | fixed |
@@ -242,14 +242,17 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [peerless-node-wins-a-read-by-finding](peerless-node-wins-a-read-by-finding.md) | 2 | wrong answer | fixed |
 | [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md) | 2 | wrong answer | fixed |
 | [pool-that-refused-a-payment-is-read](pool-that-refused-a-payment-is-read.md) | 2 | wrong answer | fixed |
+| [proxys-timeout-passes-for-nothing-saved](proxys-timeout-passes-for-nothing-saved.md) | 2 | wrong answer | fixed |
 | [quote-counts-a-sibling-that-the-bump-loses](quote-counts-a-sibling-that-the-bump-loses.md) | 2 | wrong answer | fixed |
 | [record-that-a-follower-fired-stays-armed](record-that-a-follower-fired-stays-armed.md) | 2 | wrong answer | fixed |
 | [refused-payment-is-denied](refused-payment-is-denied.md) | 2 | wrong answer | fixed |
-| [relay-ignores-how-far-ahead-the-builders-are](relay-ignores-how-far-ahead-the-builders-are.md) | 2 | wrong answer | **open** |
+| [relay-ignores-how-far-ahead-the-builders-are](relay-ignores-how-far-ahead-the-builders-are.md) | 2 | wrong answer | fixed |
 | [remainder-takes-its-ancestor-s-receipt](remainder-takes-its-ancestor-s-receipt.md) | 2 | wrong answer | fixed |
 | [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | fixed |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
+| [restore-gives-up-on-a-silent-member](restore-gives-up-on-a-silent-member.md) | 2 | wrong answer | fixed |
+| [restore-revives-an-abandoned-remainder](restore-revives-an-abandoned-remainder.md) | 2 | wrong answer | fixed |
 | [resumegroup-denies-commits](resumegroup-denies-commits.md) | 2 | wrong answer | fixed |
 | [retried-refusal-reorders-a-batch](retried-refusal-reorders-a-batch.md) | 2 | wrong answer | fixed |
 | [salvage-revives-a-refused-payment](salvage-revives-a-refused-payment.md) | 2 | wrong answer | fixed |
@@ -258,13 +261,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [snapshot-hides-an-outputs-spender](snapshot-hides-an-outputs-spender.md) | 2 | wrong answer | fixed |
 | [spend-confirms-between-two-pages](spend-confirms-between-two-pages.md) | 2 | wrong answer | fixed |
 | [stale-relay-refuses-for-confirmed-dust](stale-relay-refuses-for-confirmed-dust.md) | 2 | wrong answer | fixed |
-| [status-is-ok-with-an-expired-certificate](status-is-ok-with-an-expired-certificate.md) | 2 | wrong answer | **open** |
-| [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | **open** |
-| [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | **open** |
+| [status-is-ok-with-an-expired-certificate](status-is-ok-with-an-expired-certificate.md) | 2 | wrong answer | fixed |
+| [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | fixed |
+| [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | fixed |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [waiting-remainder-says-no-builder-holds-it](waiting-remainder-says-no-builder-holds-it.md) | 2 | wrong answer | **open** |
 | [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
-| [bad-sector-in-the-group-log-stops-a-member](bad-sector-in-the-group-log-stops-a-member.md) | 2 | crash or hang | **open** |
+| [bad-sector-in-the-group-log-stops-a-member](bad-sector-in-the-group-log-stops-a-member.md) | 2 | crash or hang | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
 | [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | fixed |
@@ -290,7 +293,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | fixed |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
-| [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | **open** |
+| [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | fixed |
 | [builder-refuses-itself](builder-refuses-itself.md) | 2 | broken promise | **open** |
 | [builder-that-was-away-gives-no-quote](builder-that-was-away-gives-no-quote.md) | 2 | broken promise | fixed |
 | [childs-record-offers-a-beaten-payment](childs-record-offers-a-beaten-payment.md) | 2 | broken promise | fixed |
@@ -337,7 +340,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rush-under-attack-makes-payments-late](rush-under-attack-makes-payments-late.md) | 2 | broken promise | **open** |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
-| [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | **open** |
+| [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | fixed |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [tombstones-use-up-the-reserve](tombstones-use-up-the-reserve.md) | 2 | broken promise | fixed |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
@@ -350,9 +353,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [damaged-coins-cost-every-block](damaged-coins-cost-every-block.md) | 3 | lost data, wrong answer | fixed |
 | [huge-undone-family-is-not-exported](huge-undone-family-is-not-exported.md) | 3 | lost data | fixed |
 | [import-overwrites-a-valid-witness](import-overwrites-a-valid-witness.md) | 3 | lost data | fixed |
-| [lost-bump-leaves-nothing-offered](lost-bump-leaves-nothing-offered.md) | 3 | lost data | **open** |
-| [member-ignores-a-restarted-members-log](member-ignores-a-restarted-members-log.md) | 3 | lost data | **open** |
-| [old-resumption-makes-a-lost-log-look-diverged](old-resumption-makes-a-lost-log-look-diverged.md) | 3 | lost data | **open** |
+| [lost-bump-leaves-nothing-offered](lost-bump-leaves-nothing-offered.md) | 3 | lost data | limit |
+| [member-ignores-a-restarted-members-log](member-ignores-a-restarted-members-log.md) | 3 | lost data | fixed |
+| [old-resumption-makes-a-lost-log-look-diverged](old-resumption-makes-a-lost-log-look-diverged.md) | 3 | lost data | fixed |
 | [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | fixed |
 | [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | limit |
 | [chained-payment-is-not-hidden](chained-payment-is-not-hidden.md) | 3 | security | fixed |
@@ -380,7 +383,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-denies-its-builder-while-that-is-down](gateway-denies-its-builder-while-that-is-down.md) | 3 | wrong answer | fixed |
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
-| [health-is-ok-on-a-read-only-disk](health-is-ok-on-a-read-only-disk.md) | 3 | wrong answer | **open** |
+| [health-is-ok-on-a-read-only-disk](health-is-ok-on-a-read-only-disk.md) | 3 | wrong answer | fixed |
 | [hung-chain-disk-is-healthy](hung-chain-disk-is-healthy.md) | 3 | wrong answer | fixed |
 | [idle-relay-misses-a-short-pause](idle-relay-misses-a-short-pause.md) | 3 | wrong answer | fixed |
 | [joint-package-is-called-refused](joint-package-is-called-refused.md) | 3 | wrong answer | fixed |
@@ -389,7 +392,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [long-poll-goes-back-to-a-paused-leaders-tip](long-poll-goes-back-to-a-paused-leaders-tip.md) | 3 | wrong answer | fixed |
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | fixed |
 | [member-on-an-old-tip-tells-events](member-on-an-old-tip-tells-events.md) | 3 | wrong answer | fixed |
-| [members-status-is-ok-while-another-is-down](members-status-is-ok-while-another-is-down.md) | 3 | wrong answer | **open** |
+| [members-status-is-ok-while-another-is-down](members-status-is-ok-while-another-is-down.md) | 3 | wrong answer | fixed |
 | [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
 | [no-receipt-from-two-builders-away](no-receipt-from-two-builders-away.md) | 3 | wrong answer | **open** |
 | [old-reason-stays-under-the-floor](old-reason-stays-under-the-floor.md) | 3 | wrong answer | fixed |
@@ -400,7 +403,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeat-lowers-a-stamp](repeat-lowers-a-stamp.md) | 3 | wrong answer | fixed |
 | [returned-builder-is-not-counted](returned-builder-is-not-counted.md) | 3 | wrong answer | fixed |
 | [script-that-is-a-point-cannot-be-spent](script-that-is-a-point-cannot-be-spent.md) | 3 | wrong answer | fixed |
-| [small-number-counts-as-an-empty-push](small-number-counts-as-an-empty-push.md) | 3 | wrong answer | **open** |
+| [small-number-counts-as-an-empty-push](small-number-counts-as-an-empty-push.md) | 3 | wrong answer | fixed |
 | [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | fixed |
 | [start-pages-for-a-confirmed-ladder](start-pages-for-a-confirmed-ladder.md) | 3 | wrong answer | fixed |
 | [status-tells-of-an-unwritten-rung](status-tells-of-an-unwritten-rung.md) | 3 | wrong answer | fixed |
@@ -481,7 +484,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [payment-keeps-its-old-feerate](payment-keeps-its-old-feerate.md) | 3 | broken promise | fixed |
 | [payments-are-late-on-the-small-side-of-a-split](payments-are-late-on-the-small-side-of-a-split.md) | 3 | broken promise | fixed |
-| [quick-catch-up-skips-the-refill](quick-catch-up-skips-the-refill.md) | 3 | broken promise | **open** |
+| [quick-catch-up-skips-the-refill](quick-catch-up-skips-the-refill.md) | 3 | broken promise | fixed |
 | [receipt-under-the-floor-is-missed](receipt-under-the-floor-is-missed.md) | 3 | broken promise | fixed |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |

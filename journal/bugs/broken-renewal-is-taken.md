@@ -1,15 +1,11 @@
 # broken-renewal-is-taken
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `broken_renewal_leaves_the_old_certificate_in_use`
-- **Tests:** none
-
-## Known issue
-
-A node takes a renewed certificate that no client can verify, and every new connection then fails.
+- **Tests:** `broken_renewal_leaves_the_old_certificate_in_use`
 
 ## How it showed
 
@@ -20,3 +16,13 @@ A node takes a renewed certificate that no client can verify, and every new conn
 ## Cause
 
 `Identity::from_files` (`crates/rpc/src/tls/certificate.rs:79`) checks only the first certificate's dates and names. It checks no signature, purpose or other date. Lines are those of 5c6418f6.
+
+## Fix
+
+`crates/rpc/src/tls/vetting.rs` has rustls verify the chain, with the file's highest certificate as the root. A chain is valid only while all its certificates are. A renewal that drops the old intermediate is refused too. A start takes any of these, and reports it.
+
+A server does not know its clients' authorities. So if the file holds the server's certificate alone, its purpose and dates are checked and its signature cannot be.
+
+## Cost
+
+One verification at a start and at each renewal.

@@ -1,15 +1,11 @@
 # full-armed-quota-raises-no-alarm
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `health_or_an_alert_tells_that_arming_is_refused`
-- **Tests:** none
-
-## Known issue
-
-When the quota for armed records is full, nothing can be armed, and neither `/health` nor an alert says so.
+- **Tests:** `health_or_an_alert_tells_that_arming_is_refused`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ When the quota for armed records is full, nothing can be armed, and neither `/he
 ## Cause
 
 `saving_troubles` (`crates/daemon/src/rpc/health.rs:170`) knows only the quota of open records. `Submissions::record` (`metrics.rs:59`) does not count the reply to an arming. Lines are those of 5c6418f6.
+
+## Fix
+
+`/health`, `ferro status` and `ferro_saved_failing` ask the quotas of armed records and of watches too, through the functions that refuse a call. Armed records count as full once there is no room for one of twice their mean size.
+
+## Cost
+
+A node is 503 while either is full, although it still takes packages. None beyond a few comparisons in each read of the health; not measured.

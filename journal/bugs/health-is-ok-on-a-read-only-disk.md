@@ -1,15 +1,11 @@
 # health-is-ok-on-a-read-only-disk
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `health_is_not_ok_on_a_read_only_disk`
-- **Tests:** none
-
-## Known issue
-
-`/health` is `ok` on a read-only disk until the next write fails.
+- **Tests:** `health_is_not_ok_on_a_read_only_disk`
 
 ## How it showed
 
@@ -19,3 +15,11 @@
 ## Cause
 
 Only a failed write of the log counts (`crates/daemon/src/rpc/health.rs:168`). The start's own write has failed already, but is only logged (`crates/daemon/src/storage/identity.rs:119`). Lines are those of 5c6418f6.
+
+## Fix
+
+The store writes its note again when it opens, and every five idle seconds after a failure. That tries the disk and changes no record, so positions and backups are as they were. On a full disk it must first fill its reserve, as a commit must. `/health` is 503 until a try succeeds.
+
+## Cost
+
+One write of a few bytes, with no sync, at each start.

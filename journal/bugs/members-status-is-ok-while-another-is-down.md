@@ -1,15 +1,11 @@
 # members-status-is-ok-while-another-is-down
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `members_status_fails_while_another_is_down`
-- **Tests:** none
-
-## Known issue
-
-`ferro status` at a member says `ok` while another member is down, so a rolling restart that trusts it stops the group.
+- **Tests:** `members_status_fails_while_another_is_down`
 
 ## How it showed
 
@@ -20,3 +16,11 @@
 ## Cause
 
 `with_groups` (`crates/daemon/src/rpc/health.rs:152`) does not look at links. `crates/ferro/src/status.rs:44` looks only at `status`. Lines are those of 5c6418f6.
+
+## Fix
+
+`getstatus` is `degraded` while a member is down, and says to restart no other. `/health` stays 200, since wallets can rely on the member.
+
+## Cost
+
+A script that waits for one member while another is down now goes on waiting.

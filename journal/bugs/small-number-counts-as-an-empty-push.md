@@ -1,15 +1,11 @@
 # small-number-counts-as-an-empty-push
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** the independent test of validity and policy
 - **Cases:** `a_small_number_is_not_an_empty_push`
-- **Tests:** none
-
-## Known issue
-
-`OP_1` to `OP_16` count as an empty push, so they spend P2SH of the empty script.
+- **Tests:** `a_small_number_is_not_an_empty_push`
 
 ## How it showed
 
@@ -20,3 +16,13 @@
 ## Cause
 
 `crates/chain/src/spend/shape.rs:51`. Lines are those of 5c6418f6.
+
+## Fix
+
+Pools refuse a signature script that ends in a small number. It is policy, so nobody is blamed for relaying one.
+
+The rule for blocks stays, and the specification states it. Refusing such a spend could make a stored chain invalid. Letting `OP_1` spend P2SH of the byte 1 would let anybody split old nodes from new ones, and in Bitcoin that script fails when it is run.
+
+## Cost
+
+One pass over each signature script, which is empty in nearly every transaction; not measured.

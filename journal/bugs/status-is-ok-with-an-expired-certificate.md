@@ -1,15 +1,11 @@
 # status-is-ok-with-an-expired-certificate
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `status_fails_once_the_certificate_has_expired`
-- **Tests:** none
-
-## Known issue
-
-`ferro status` says `ok` although the certificate has expired and no wallet can connect.
+- **Tests:** `status_fails_once_the_certificate_has_expired`
 
 ## How it showed
 
@@ -20,3 +16,11 @@
 ## Cause
 
 `crates/daemon/src/rpc/health.rs:110` leaves certificates out of the status, since "whoever reads this has taken the certificate". But `--config` takes the node's own certificate "whatever its names and dates" (`crates/rpc/src/tls/trust.rs:61`). Lines are those of 5c6418f6.
+
+## Fix
+
+A node or gateway is 503 while the certificate in use has lapsed, or has [a flaw that clients refuse](broken-renewal-is-taken.md). `getstatus` is also `degraded` after a refused renewal.
+
+## Cost
+
+None beyond a few comparisons in each read of the health; not measured.

@@ -1,6 +1,7 @@
 //! What a node says while it hears that most builders are ahead of it, whatever keeps their blocks away.
 
-use ferro_node::Unready;
+use ferro_chain::ChainView;
+use ferro_node::{BlockCall, Call, Unready};
 
 use super::{chain_of, layout};
 use crate::rig::Rig;
@@ -44,4 +45,17 @@ fn one_builder_that_is_far_ahead_stops_nothing() {
     let is_stopped =
         |rig: &mut Rig| rig.node(2).why_no_reads().is_some() || rig.node(2).freshness().is_stale;
     assert!(!rig.happens(90, is_stopped));
+}
+
+#[test]
+fn a_relay_or_builder_that_has_ruled_out_most_builders_branch_says_so_and_answers() {
+    for host in [2, 3] {
+        let mut rig = chain_of(layout(3, 1, &[(3, 0)]), 2);
+        let block = rig.node(host).chain().tip().hash;
+        rig.call(host, Call::Block(BlockCall::Invalidate(block)));
+        rig.mine(0, 20);
+        rig.run_s(35);
+        let stale = Vec::from_iter((0..4).filter(|at| rig.node(*at).freshness().is_stale));
+        assert_eq!((stale, rig.node(host).why_no_reads()), (vec![host], None));
+    }
 }
