@@ -63,6 +63,8 @@ pub enum Action {
     Outage,
     /// The disk starts to fail, or recovers.
     DiskFault,
+    /// Something is armed, watched or restored, or happens to what was. Only some setups have this.
+    Rows,
 }
 
 impl Action {
@@ -185,6 +187,7 @@ impl History {
             Action::ReorganizeDeeply => self.reorganize(40),
             Action::Restart | Action::Outage => self.restart(action == Action::Outage),
             Action::DiskFault => self.change_disk_health(),
+            Action::Rows => self.act_on_rows(),
         }
     }
 
@@ -273,7 +276,7 @@ impl History {
         }
     }
 
-    fn push(&mut self, packages: impl IntoIterator<Item = Vec<Tx>>) {
+    pub fn push(&mut self, packages: impl IntoIterator<Item = Vec<Tx>>) {
         let packages: Vec<Vec<Tx>> = packages.into_iter().collect();
         if packages.is_empty() {
             return;
@@ -286,7 +289,9 @@ impl History {
             let names: Vec<_> = packages.iter().map(|txs| history.catalog.names(txs)).collect();
             format!("  a stranger sends {}", names.concat())
         });
-        self.rig.push_as_stranger(self.setup.subject(), &packages);
+        for host in self.setup.subject()..self.rig.hosts.len() {
+            self.rig.push_as_stranger(host, &packages);
+        }
         self.span.arrivals.extend(packages);
     }
 
@@ -311,6 +316,7 @@ impl History {
         self.tell(|_| "  the saved packages are deleted".into());
         self.rig.hosts[self.setup.subject()].saved.wipe();
         self.records.note_wipe();
+        self.armings.note_wipe();
         self.start();
     }
 

@@ -120,13 +120,20 @@ impl History {
             others.for_each(|other| other.note_foreign(txs.clone()));
         }
         self.span.calls += 1;
-        let id = self.rig.call(self.setup.subject(), call);
+        let id = self.call(call);
         self.tell(|history| {
             let how = if record.is_import { "import " } else { "" };
             format!("  call {}: {how}{}", id.0 % 1000, record.describe(&history.catalog))
         });
         self.unanswered.insert(id, request);
         self.observe();
+    }
+
+    pub fn call(&mut self, call: Call) -> CallId {
+        let copy = self.setup.has_twin.then(|| repeat_of(&call));
+        let id = self.rig.call(self.setup.subject(), call);
+        self.sent.extend(copy.map(|copy| (id, copy)));
+        id
     }
 
     /// `reply` is `None` if a crash came first.
@@ -154,7 +161,7 @@ impl History {
                 self.span.violation.take().or(self.check_reply(&record, reply).err());
         }
         record.presence = match &reply {
-            None => Presence::Unknown,
+            None | Some(Reply::Saved(SavedReply::Undecided)) => Presence::Unknown,
             Some(Reply::Saved(SavedReply::InDoubt(_))) => Presence::InDoubt,
             Some(
                 Reply::Saved(SavedReply::Imported(_)) | Reply::Saved(SavedReply::Abandoned(Ok(()))),
@@ -174,6 +181,10 @@ impl History {
         }
         record.was_buried |= record.is_buried(self.ledger.height(), self.setup.keep_blocks);
         record.owed_event = is_saved.then_some("saved");
+        if !record.is_gone() {
+            self.note_call_for_rows(&mut record);
+            self.records.leftovers.note_tip(&record, &self.catalog, &self.ledger);
+        }
         match record.is_abandonment {
             true => self.records.abandon(record),
             false => self.records.add(record, &self.catalog),
@@ -187,6 +198,26 @@ pub fn verdict(reply: &Reply) -> Option<&Result<Accepted, Refusal>> {
         Reply::Saved(SavedReply::Judged(verdict))
         | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict, .. }))) => Some(verdict),
         _ => None,
+    }
+}
+
+pub fn is_success(reply: &Reply) -> bool {
+    let Reply::Saved(saved) = reply else { return false };
+    matches!(
+        saved,
+        SavedReply::Watching(Ok(_)) | SavedReply::Abandoned(Ok(())) | SavedReply::Imported(_)
+    ) || verdict(reply).is_some_and(Result::is_ok)
+}
+
+/// The same call of a wallet once more.
+pub fn repeat_of(call: &Call) -> Call {
+    match call {
+        Call::Submit(package) => Call::Submit(package.clone()),
+        Call::Ladder(ladder) => Call::Ladder(ladder.clone()),
+        Call::Abandon(txid) => Call::Abandon(*txid),
+        Call::Arm(arming) => Call::Arm(arming.clone()),
+        Call::Watch(change) => Call::Watch(change.clone()),
+        other => unreachable!("no wallet makes {other:?}"),
     }
 }
 

@@ -6,7 +6,7 @@ use ferro_chain::{Tx, Txid};
 
 use super::catalog::{Catalog, conflict};
 use super::ledger::Ledger;
-use super::record::{ChainStatus, Presence, Record, Rung};
+use super::record::{ChainStatus, Presence, Record};
 
 /// Those that were neither abandoned nor double-spent by a later saved one, and that blocks have not ended.
 #[derive(Default)]
@@ -15,19 +15,18 @@ pub struct Duties(BTreeMap<Txid, Record>);
 impl Duties {
     /// Takes a submission or an import that has, or may have, taken effect.
     pub fn note_saved(&mut self, new: &Record) {
-        // A ladder shows only one of its rungs, so it replaces only what all of them do.
-        let meets = |rung: &Rung, old: &Tx| {
-            rung.members.iter().any(|tx| conflict(tx, old) || tx.txid() == old.txid())
-        };
-        let is_replaced =
-            |old: &Tx| new.rungs.iter().all(|rung| meets(rung, old)) && !new.always_has(old);
+        let is_replaced = |old: &Tx| new.always_meets(old) && !new.always_has(old);
         self.0.retain(|_, duty| !is_replaced(duty.rungs[0].child()));
         if new.is_import && new.presence != Presence::Saved {
             self.release(new, |_| false);
         } else if new.presence == Presence::Saved && !new.is_import {
-            for tx in new.rungs[0].members.iter().filter(|tx| new.always_has(tx)) {
-                self.0.insert(tx.txid(), Record::package(vec![tx.clone()], true));
-            }
+            self.add(new);
+        }
+    }
+
+    pub fn add(&mut self, new: &Record) {
+        for tx in new.rungs[0].members.iter().filter(|tx| new.always_has(tx)) {
+            self.0.insert(tx.txid(), Record::package(vec![tx.clone()], true));
         }
     }
 
@@ -57,6 +56,12 @@ impl Duties {
 }
 
 impl Record {
+    /// Whether every rung has `old` or double-spends it. A ladder shows only one, so it replaces no more.
+    pub fn always_meets(&self, old: &Tx) -> bool {
+        let meets = |tx: &Tx| conflict(tx, old) || tx.txid() == old.txid();
+        self.rungs.iter().all(|rung| rung.members.iter().any(meets))
+    }
+
     /// Whether `tx` is a member, and not just one of a ladder's children.
     pub fn always_has(&self, tx: &Tx) -> bool {
         let members = &self.rungs[0].members;

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use ferro_chain::{BuilderKey, ChainView, Tip, Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_node::{CallId, EventKind, Node, PackageId};
+use ferro_node::{Call, CallId, EventKind, Node, PackageId};
 use ferro_wire::Moment;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::calls::{Backup, Request};
+use super::armings::Armings;
+use super::calls::{Backup, Request, is_success};
 use super::catalog::Catalog;
 use super::checks::Violation;
 use super::ledger::{BlockTree, Ledger};
@@ -35,7 +36,12 @@ pub struct History {
     pub ledger: Ledger,
     pub miner_ledger: Ledger,
     pub records: Records,
+    pub armings: Armings,
     pub unanswered: BTreeMap<CallId, Request>,
+    /// The calls that a twin has yet to get.
+    pub sent: Vec<(CallId, Call)>,
+    /// Whether each call that any node has answered was acknowledged.
+    pub successes: BTreeMap<CallId, bool>,
     /// The payments that were refused for their fee since the node started, and when.
     pub refused_payments: BTreeMap<Txid, (Tx, Moment)>,
     pub backups: Vec<Backup>,
@@ -107,8 +113,7 @@ impl Snapshot {
 }
 
 impl History {
-    pub fn new(seed: u64, is_told: bool) -> Self {
-        let setup = Setup::new(seed);
+    pub fn with(setup: Setup, seed: u64, is_told: bool) -> Self {
         let settings = setup.settings();
         let key = rig::builder_key(MINER, &settings[MINER].params);
         let mut rig = Rig::new(settings, seed);
@@ -125,7 +130,10 @@ impl History {
             blocks: BlockTree::default(),
             ledger: Ledger::default(),
             miner_ledger: Ledger::default(),
+            armings: Armings::default(),
             unanswered: BTreeMap::new(),
+            sent: Vec::new(),
+            successes: BTreeMap::new(),
             refused_payments: BTreeMap::new(),
             backups: Vec::new(),
             sponsors: Vec::new(),
@@ -140,6 +148,7 @@ impl History {
             restorations: 0,
         };
         history.wait_until_ready();
+        history.tell(|history| history.setup.to_string());
         history
     }
 
@@ -183,7 +192,7 @@ impl History {
             && let Some(host) = self.rig.turn(end)
         {
             assert!(turns.next().is_some(), "the node never comes to rest");
-            if host == self.setup.subject() {
+            if host == self.setup.subject() || self.setup.has_twin {
                 self.observe();
             }
         }
@@ -223,21 +232,30 @@ impl History {
                 _ => {}
             }
         }
-        let unanswered = self.unanswered.len();
+        let unanswered = self.unanswered_ids().count();
         while let Some((id, reply)) = self.rig.replies.pop_front() {
+            self.successes.insert(id, is_success(&reply));
             if let Some(request) = self.unanswered.remove(&id) {
                 self.take_reply(id, request, Some(reply));
+            } else if let Some(call) = self.armings.unanswered.remove(&id) {
+                self.take_row_reply(call, Some(&reply));
             }
         }
+        self.observe_rows();
+        let has_reply = self.unanswered_ids().count() < unanswered;
         match &mut self.crash {
             Some(Crash::AfterInputs(left @ 1..)) => *left -= 1,
-            Some(Crash::AtReply) if self.unanswered.len() == unanswered => {}
+            Some(Crash::AtReply) if !has_reply => {}
             Some(_) => {
                 self.kill();
                 self.start();
             }
             None => {}
         }
+    }
+
+    pub fn unanswered_ids(&self) -> impl Iterator<Item = &CallId> {
+        self.unanswered.keys().chain(self.armings.unanswered.keys())
     }
 
     pub fn kill(&mut self) {
@@ -247,6 +265,10 @@ impl History {
         for (id, request) in std::mem::take(&mut self.unanswered) {
             self.take_reply(id, request, None);
         }
+        for call in std::mem::take(&mut self.armings.unanswered).into_values() {
+            self.take_row_reply(call, None);
+        }
+        self.armings.note_crash();
         self.records.note_crash();
         self.refused_payments.clear();
     }
@@ -280,6 +302,10 @@ impl History {
             moved.undone.clear();
         }
         self.records.follow(&moved, &self.catalog, &self.ledger, self.setup.keep_blocks);
+        self.armings.follow(&self.catalog, &self.ledger, self.setup.keep_blocks);
+        for row in self.armings.rows.iter().filter(|row| !row.is_gone()) {
+            self.records.leftovers.note_tip(&row.record, &self.catalog, &self.ledger);
+        }
         for Request { record, .. } in self.unanswered.values_mut() {
             record.follow(&moved, &self.catalog, &self.ledger);
             record.met_new_tip = true;

@@ -2,6 +2,7 @@
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{OutPoint, Tx};
+use ferro_node::Arming;
 use ferro_pool::Pool;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -123,10 +124,39 @@ impl Maker<'_> {
         (if is_left_out { Vec::new() } else { vec![self.any_witness(&parent)] }, children)
     }
 
+    /// Descendants or a ladder for a parent that is usually new, and that nobody has been sent.
+    pub fn arming(&mut self) -> Arming {
+        let earlier = self.earlier_tx().filter(|_| self.rng.random_bool(0.2));
+        let funding = self.fresh_coin();
+        let parent = earlier.unwrap_or_else(|| self.spend(vec![funding], false));
+        let funding = parent.outpoints().next();
+        if self.rng.random() {
+            let ladder = Some((self.ladder_on(parent).1, self.blocks()));
+            return Arming { txs: Vec::new(), ladder, funding };
+        }
+        let mut txs = vec![parent];
+        self.add_descendants(&mut txs);
+        Arming { txs: txs.split_off(1), ladder: None, funding }
+    }
+
+    /// The blocks that an armed ladder has.
+    pub fn blocks(&mut self) -> u32 {
+        self.rng.random_range(1..10) * if self.rng.random() { 1 } else { 100 }
+    }
+
+    pub fn spender_of(&mut self, coin: OutPoint) -> Tx {
+        self.spend(vec![self.catalog.utxo(coin)], false)
+    }
+
     /// A parent, new or earlier, with one or more new descendants.
     fn family(&mut self, earlier: Option<Tx>) -> Vec<Tx> {
         let earlier = earlier.filter(|_| self.rng.random_bool(0.5));
         let mut txs = vec![earlier.unwrap_or_else(|| self.parent())];
+        self.add_descendants(&mut txs);
+        txs
+    }
+
+    fn add_descendants(&mut self, txs: &mut Vec<Tx>) {
         for _ in 0..*[1, 1, 1, 1, 2, 4].choose(self.rng).expect("not empty") {
             let parent = txs.choose(self.rng).expect("not empty").clone();
             let mut coins = vec![self.output_of(&parent)];
@@ -135,7 +165,6 @@ impl Maker<'_> {
             }
             txs.push(self.spend(coins, false));
         }
-        txs
     }
 
     /// Adds a parent of a member, or a pooled child of one.

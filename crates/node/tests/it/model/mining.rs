@@ -16,6 +16,11 @@ impl History {
         self.add_block(self.miner_tip(), wanted);
     }
 
+    /// Adds a block with these transactions and their ancestors.
+    pub fn mine_these(&mut self, txs: &[Tx]) {
+        self.add_block(self.miner_tip(), self.catalog.unconfirmed_family(txs, &self.ledger));
+    }
+
     pub fn mine_many(&mut self) {
         let count = self.rng.random_range(15..32);
         self.tell(|_| format!("  {count} empty blocks"));

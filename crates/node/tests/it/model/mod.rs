@@ -7,6 +7,7 @@
 //! nothing. It knows what clients were told ([`records`]) and what is in the chain ([`ledger`]).
 
 mod actions;
+mod armings;
 mod calls;
 mod catalog;
 mod changes;
@@ -15,14 +16,17 @@ mod copies;
 mod duties;
 mod history;
 mod ledger;
+mod leftovers;
 mod liars;
 mod maker;
 mod mining;
+mod reads;
 mod record;
 mod records;
 mod search;
 mod setup;
 mod supersession;
+mod twins;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -32,10 +36,22 @@ use copies::Copies;
 use history::History;
 use liars::{Hardships, Liars};
 pub use search::{Trial, replay, search};
+use setup::Setup;
+use twins::Twins;
 
 #[test]
 fn one_node_keeps_its_promises() {
     search::<History>(40_000);
+}
+
+#[test]
+fn a_tower_keeps_its_promises() {
+    search::<Tower>(6_000);
+}
+
+#[test]
+fn twins_offer_the_same() {
+    search::<Twins>(2_400);
 }
 
 #[test]
@@ -65,9 +81,7 @@ impl Trial for History {
     const STEPS: u64 = 100;
 
     fn new(seed: u64, is_told: bool) -> Self {
-        let mut history = History::new(seed, is_told);
-        history.tell(|history| history.setup.to_string());
-        history
+        History::with(Setup::new(seed), seed, is_told)
     }
 
     fn step(&mut self, dice: u64) -> Result<(), Violation> {
@@ -81,5 +95,25 @@ impl Trial for History {
             self.tell_pool();
         }
         self.story.unwrap_or_default()
+    }
+}
+
+/// A history whose wallets also arm and watch. It has its own seeds, so that the others still mean what they did.
+struct Tower(History);
+
+impl Trial for Tower {
+    const TEST: &str = "a_tower_keeps_its_promises";
+    const STEPS: u64 = 60;
+
+    fn new(seed: u64, is_told: bool) -> Self {
+        Self(History::with(Setup::of_tower(seed), seed, is_told))
+    }
+
+    fn step(&mut self, dice: u64) -> Result<(), Violation> {
+        self.0.step(dice)
+    }
+
+    fn story(self) -> Vec<String> {
+        self.0.story()
     }
 }

@@ -64,7 +64,7 @@ pub struct Noticed {
 }
 
 /// What a repeat has in common with a record.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
     /// Those of its members, sorted.
     pub txids: Vec<Txid>,
@@ -198,6 +198,10 @@ impl Record {
 
     pub fn holds(&self, txid: &Txid) -> bool {
         self.name.txids.contains(txid)
+    }
+
+    pub fn includes(&self, part: &Self) -> bool {
+        part.name.txids.iter().all(|txid| self.holds(txid))
     }
 
     /// Works out afresh what the chain says about each rung.

@@ -5,6 +5,7 @@ use ferro_chain::Tx;
 use super::catalog::Catalog;
 use super::duties::Duties;
 use super::ledger::{Ledger, Move};
+use super::leftovers::Leftovers;
 use super::record::{Cause, ChainStatus, Noticed, Presence, Record};
 use super::supersession;
 
@@ -17,6 +18,7 @@ pub struct Records {
     /// Whether the node deletes old blocks.
     pub is_pruned: bool,
     pub duties: Duties,
+    pub leftovers: Leftovers,
 }
 
 impl Records {
@@ -40,6 +42,7 @@ impl Records {
             return self.all.extend(at.is_none().then_some(new));
         }
         self.duties.note_saved(&new);
+        self.leftovers.note_saved(&new);
         for abandonment in &self.abandonments {
             // Blocks since the last check may have ended it before this call came.
             let may_be_gone = abandonment.was_buried && abandonment.is_certain();
@@ -79,12 +82,14 @@ impl Records {
                 // Blocks since the last check may have ended the later one before this call came.
                 let may_be_gone = self.all[other].was_buried && outcome != Presence::InDoubt;
                 let outcome = if may_be_gone { Presence::Unknown } else { outcome };
+                self.leftovers.note_bump(&self.all[other], &new);
                 self.all[at].end(outcome);
                 new.end(outcome);
             }
         }
         for other in others {
             if let Some(outcome) = outcome(&new, &self.all[other], catalog, self.is_pruned) {
+                self.leftovers.note_bump(&new, &self.all[other]);
                 self.all[other].end(outcome);
             }
         }
@@ -127,6 +132,9 @@ impl Records {
             all.filter(|record| !matches!(record.presence, Presence::Gone { is_final: true, .. }))
         {
             record.follow(moved, catalog, ledger);
+            if record.presence != Presence::Abandoned {
+                self.leftovers.note_tip(record, catalog, ledger);
+            }
             record.was_buried |= record.is_buried(ledger.height(), keep_blocks);
         }
     }

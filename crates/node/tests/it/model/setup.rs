@@ -52,6 +52,8 @@ pub struct Setup {
     /// The chance that a step ends by asking for every status. Asking can wake a record.
     pub questions: f64,
     pub weights: Vec<(Action, u32)>,
+    /// Whether a second relay with the same settings runs beside the node under test.
+    pub has_twin: bool,
 }
 
 impl Setup {
@@ -84,7 +86,40 @@ impl Setup {
             crashes: pick(rng, &[0.0, 0.02, 0.1]),
             questions: pick(rng, &[0.1, 0.1, 1.0]),
             weights,
+            has_twin: false,
         }
+    }
+
+    /// The quota is ample, since the model does not follow how a fired record counts in it.
+    pub fn of_tower(seed: u64) -> Self {
+        let mut setup = Self { quota_bytes: 1 << 30, ..Self::new(seed) };
+        let others: u32 = setup.weights.iter().map(|(_, weight)| weight).sum();
+        setup.weights.push((Action::Rows, others / 2));
+        setup
+    }
+
+    /// Nothing but calls and blocks happens to the node under test, and its pool has room.
+    pub fn of_twins(seed: u64) -> Self {
+        use Action::{Abandon, Block, Bump, Ladder, Package, Reorganize, Repeat, Rows};
+        let mut setup = Self {
+            is_relay: true,
+            is_pruned: false,
+            hears_reports: false,
+            block_vbytes: 100_000,
+            pool_vbytes: 1_000_000,
+            cluster_txs: 64,
+            restoration: false,
+            is_routed: false,
+            overlaps: 0.0,
+            crashes: 0.0,
+            questions: 0.0,
+            has_twin: true,
+            ..Self::of_tower(seed)
+        };
+        let actions = [Package, Ladder, Repeat, Bump, Abandon, Block, Reorganize];
+        setup.weights.retain(|(action, _)| actions.contains(action));
+        setup.weights.push((Rows, 120));
+        setup
     }
 
     /// The host of the node under test.
@@ -93,8 +128,13 @@ impl Setup {
     }
 
     pub fn settings(&self) -> Vec<Settings> {
-        let mut all = rig::network(1, self.subject(), self.block_vbytes, self.hears_reports);
-        let subject = &mut all[self.subject()];
+        let relays = self.subject() + usize::from(self.has_twin);
+        let mut all = rig::network(1, relays, self.block_vbytes, self.hears_reports);
+        all[self.subject()..].iter_mut().for_each(|subject| self.apply(subject));
+        all
+    }
+
+    fn apply(&self, subject: &mut Settings) {
         subject.chain.keep_blocks = self.is_pruned.then_some(24);
         subject.saved.keep_blocks = self.keep_blocks;
         subject.saved.quota_bytes = self.quota_bytes;
@@ -103,7 +143,6 @@ impl Setup {
         subject.pool.cluster_txs = self.cluster_txs;
         subject.pool.cluster_vbytes = (self.pool_vbytes / 2).clamp(1_500, 101_000) as u32;
         subject.pool.defences.restoration = self.restoration;
-        all
     }
 }
 

@@ -15,12 +15,9 @@ use super::record::{ChainStatus, Record, Rung};
 /// but that turns on the value of a coin whose transaction the node may no longer have.
 pub fn ends(later: &Record, earlier: &Record, catalog: &Catalog, is_pruned: bool) -> Option<bool> {
     let (dearest, cheapest) = (later.rungs.last().expect("there is a rung"), &earlier.rungs[0]);
-    let meets = |rung: &Rung, old: &Tx| {
-        rung.members.iter().any(|tx| conflict(tx, old) || tx.txid() == old.txid())
-    };
     let is_double_spent = |rung: &Rung, rivals: &[&Tx]| {
         let mut lost = rung.members.iter().filter(|old| rivals.iter().any(|tx| conflict(tx, old)));
-        lost.any(|old| later.rungs.iter().all(|rung| meets(rung, old)))
+        lost.any(|old| later.always_meets(old))
     };
     let mut new: Vec<&Tx> = dearest.members.iter().collect();
     if later.is_remainder || !earlier.rungs.iter().all(|rung| is_double_spent(rung, &new)) {

@@ -56,7 +56,7 @@ impl History {
             (_, Waiting) => [&["displaced", "waiting"], &[]],
             (_, Unknown) => [&["unknown"], &[]],
             (_, Pooled) => [&["restored", "climbed", "revived"], &[]],
-            (_, Armed) => unreachable!("the model arms nothing"),
+            (_, Armed) => unreachable!("what is armed is no record yet"),
         }
     }
 }

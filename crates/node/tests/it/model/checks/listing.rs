@@ -3,21 +3,23 @@
 use std::collections::BTreeMap;
 
 use ferro_chain::Txid;
-use ferro_node::{Export, Listed, Listing, PackageState, Query, RecordKind};
+use ferro_node::{Listed, PackageState, RecordKind};
 use rand::Rng;
 
 use super::Violation;
 use crate::model::calls::Backup;
 use crate::model::history::History;
-use crate::model::record::{Cause, ChainStatus, Name, Presence, Record};
+use crate::model::reads::{export, listing, name};
+use crate::model::record::{Cause, ChainStatus, Presence, Record};
 
 impl History {
     /// Also settles whatever the model could not know, such as the outcome of an unanswered call.
     pub(super) fn check_listing(&mut self) -> Result<(), Violation> {
-        let (abandonments, records): (Vec<_>, _) =
-            self.listing().into_iter().partition(|listed| listed.kind == RecordKind::Abandonment);
+        let (abandonments, records): (Vec<_>, _) = listing(self.node())
+            .into_iter()
+            .partition(|listed| listed.kind == RecordKind::Abandonment);
         self.check_abandonments(&abandonments)?;
-        records.iter().try_for_each(|entry| self.adopt_remainder(entry))?;
+        records.iter().try_for_each(|entry| self.check_remainder(entry))?;
         let mut listed: Vec<Option<Listed>> = vec![None; self.records.all.len()];
         for entry in records {
             let at = self.place_of(&entry)?;
@@ -37,18 +39,28 @@ impl History {
         Ok(())
     }
 
-    /// The specification says which transactions must go on when a record loses some, and not how they are
-    /// grouped. So the model takes the node's remainders, and from then on holds it to them as to any record.
-    fn adopt_remainder(&mut self, entry: &Listed) -> Result<(), Violation> {
+    /// The specification says which transactions go on when a record loses some, and not how they are grouped.
+    /// A remainder may have only what the model has found to be left, and the duties see that none of that is missing.
+    fn check_remainder(&mut self, entry: &Listed) -> Result<(), Violation> {
         let export = export(entry);
         let name = name(&export);
         let at = self.records.all.iter().position(|record| record.name == name);
+        let mut beaten = export.beaten.iter().flat_map(|txid| self.catalog.get(txid));
+        if let Some(tx) = beaten.find(|tx| !self.records.leftovers.is_double_spent(tx)) {
+            let detail = self.catalog.names(std::slice::from_ref(tx));
+            return Err(Violation {
+                kind: "an ancestor is withheld that no call has beaten".into(),
+                detail,
+            });
+        }
         let is_known = |old: &Record| {
             old.is_remainder
                 && old.timestamp == entry.timestamp.0
                 && old.is_certain()
                 && !old.is_vague
         };
+        let old = at.map(|at| &self.records.all[at]).filter(|old| !old.is_gone());
+        let is_expected = old.is_some_and(|old| old.is_remainder || old.is_vague);
         if let Some(old) = at.map(|at| &mut self.records.all[at]) {
             old.beaten.clone_from(&export.beaten);
             if !export.is_remainder || is_known(old) {
@@ -72,8 +84,9 @@ impl History {
         let is_source =
             |whole: &&Record| whole.name != name && name.txids.iter().all(|txid| whole.holds(txid));
         let sources = Vec::from_iter(self.records.all.iter().filter(is_source));
-        let Some(first) = sources.first() else {
-            return Err(self.violation("a remainder is part of no record", &record, ""));
+        let is_left = is_expected || self.records.leftovers.explain(&name);
+        let Some(first) = sources.first().filter(|_| is_left) else {
+            return Err(self.violation("no bump or conflict has left a remainder", &record, ""));
         };
         record.on_disk.extend(
             first
@@ -123,7 +136,7 @@ impl History {
 
     /// Keeps some of what the node lists, to import it later.
     pub(super) fn back_up(&mut self) {
-        for entry in self.listing() {
+        for entry in listing(self.node()) {
             let export = export(&entry);
             let record = match entry.kind {
                 RecordKind::Abandonment => {
@@ -138,13 +151,6 @@ impl History {
                 self.backups.push(Backup { bytes: export.bytes, record, blocks });
             }
         }
-    }
-
-    fn listing(&self) -> Vec<Listed> {
-        let mut listing =
-            Listing::new(Query { with_superseded: true, ..Query::default() }, usize::MAX);
-        while !self.node().list_saved(&mut listing).expect("the disk can be read") {}
-        listing.into_page()
     }
 
     fn place_of(&mut self, entry: &Listed) -> Result<usize, Violation> {
@@ -232,12 +238,4 @@ impl Record {
             climb.highest = climb.highest.max(position.rung);
         }
     }
-}
-
-fn export(entry: &Listed) -> Export {
-    entry.export().expect("the disk can be read").expect("it was just listed")
-}
-
-fn name(export: &Export) -> Name {
-    Name::new(export.txids.iter().chain(&export.rungs).copied(), export.rungs.len())
 }

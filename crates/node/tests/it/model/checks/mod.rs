@@ -1,5 +1,6 @@
 //! What must be true whenever the node has come to rest.
 
+mod armings;
 mod duties;
 mod events;
 mod ladders;
@@ -18,7 +19,7 @@ use ferro_wire::Moment;
 use rand::Rng;
 
 use super::history::{History, Snapshot, Span};
-use super::record::Record;
+use super::record::{Presence, Record};
 
 /// "As soon as" in the specification is taken to mean this soon.
 const PROMPTLY: Duration = Duration::from_secs(2);
@@ -40,8 +41,11 @@ impl History {
     pub fn check(&mut self) -> Result<(), Violation> {
         self.come_to_rest()?;
         self.span.violation.take().map_or(Ok(()), Err)?;
+        self.expect_firings();
         self.records.bury(self.ledger.height(), self.setup.keep_blocks);
+        self.free_deadlines();
         self.check_listing()?;
+        self.check_armings()?;
         self.check_duties()?;
         self.check_pruning()?;
         self.raise_ladders();
@@ -54,6 +58,7 @@ impl History {
         }
         if self.span.wants_backup {
             self.back_up();
+            self.back_up_rows();
         }
         self.start_span();
         Ok(())
@@ -77,13 +82,13 @@ impl History {
             self.kill();
             self.start();
         }
-        if !self.unanswered.is_empty() && self.disk_sound_since.is_none() {
+        if self.unanswered_ids().next().is_some() && self.disk_sound_since.is_none() {
             self.change_disk_health();
         }
         let is_busy = |history: &Self| {
             let is_writing =
                 history.disk_sound_since.is_some() && !history.rig.hosts[subject].saved.is_idle();
-            is_writing || !history.unanswered.is_empty()
+            is_writing || history.unanswered_ids().next().is_some()
         };
         if is_busy(self) || self.span.has_crashed || self.span.actions > 1 {
             self.run_until(EVENTUALLY, |history| !is_busy(history));
@@ -96,7 +101,7 @@ impl History {
             self.run_for(self.span.changed_at + PROMPTLY - self.rig.now);
         }
         self.run_for(Duration::ZERO);
-        match self.unanswered.keys().next() {
+        match self.unanswered_ids().next() {
             Some(id) => {
                 Err(Violation { kind: "a call has no reply".into(), detail: format!("{id:?}") })
             }
@@ -126,6 +131,11 @@ impl History {
         self.span = Span { pools, pruned_height, kept_out: self.kept_out(), ..Span::default() };
         if self.has_disk_recovered() && self.rig.hosts[self.setup.subject()].saved.is_idle() {
             self.records.note_disk_caught_up();
+            let armed =
+                self.armings.rows.iter().filter(|row| !row.is_gone()).map(|row| &row.record);
+            let may_be_wanted = |it: &&Record| !it.is_gone() && it.presence != Presence::Abandoned;
+            let wanted = self.records.all.iter().filter(may_be_wanted).chain(armed);
+            self.records.leftovers.forget(|name| wanted.clone().all(|it| it.name != *name));
         }
         self.tell_pool();
     }

@@ -43,8 +43,18 @@ impl History {
             holders().filter(|holder| holder.presence == Presence::Saved).max_by_key(|holder| {
                 (holder.timestamp, !holder.is_remainder, is_shown_remainder(holder))
             });
+        let rows = self.armings.rows.iter().filter(|row| !row.is_gone() && row.record.holds(txid));
         match (latest, status) {
-            (None, None) => Ok(()),
+            (None, None)
+                if !rows.clone().any(|it| it.presence == Presence::Saved && !it.is_bumped) =>
+            {
+                Ok(())
+            }
+            (None, Some(status))
+                if status.state == PackageState::Armed && rows.clone().count() > 0 =>
+            {
+                Ok(())
+            }
             (Some(record), Some(status))
                 if record.rungs.iter().any(|rung| rung.is_named(&status.txids)) =>
             {
