@@ -114,8 +114,9 @@ fn a_wrong_renewal_keeps_the_old_certificate_and_a_right_one_needs_no_restart() 
         fs::write(dir.join("tls.pem"), certificate).unwrap();
         fs::write(dir.join("tls.key"), key).unwrap();
         until(complaint, || {
-            call(&network, "status --wait 120 --ca ca.pem").unwrap().contains(complaint)
+            call(&network, "status --ca ca.pem").is_err_and(|screen| screen.contains(complaint))
         });
+        assert_eq!(call(&network, "rpc --ca ca.pem getrawmempool").unwrap(), "[]\n");
         let own =
             ferro(dir, &format!("status --config {}", network[0].entry.command[3])).unwrap_err();
         assert!(own.contains(complaint), "{own}");
