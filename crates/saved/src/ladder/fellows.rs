@@ -14,6 +14,7 @@ use ferro_wire::courier::Priority;
 
 use crate::ancestors::{find_tx, parents, pooled_tx};
 use crate::catalog::Entry;
+use crate::chain_status::RungOutlook;
 use crate::context::Context;
 use crate::record::{Record, RecordKind, Submitter};
 use crate::records::Records;
@@ -52,7 +53,8 @@ impl Fellows<'_> {
         for txid in others {
             let Some((fellow, rung)) = self.owner_of(*txid) else { continue };
             let chunk = cx.pool.key_of(txid).and_then(|key| cx.pool.chunk_feerate(key));
-            let priority = chunk.map_or(fellow.priority_of(rung), Priority::from);
+            let priority =
+                Priority::from(chunk.unwrap_or_else(|| feerate_alone(&fellow, rung, cx)));
             // Nobody waits for that one. Like any other transaction, it is a rival, a pin or a bystander.
             if priority < safe_price(cx).into() {
                 continue;
@@ -114,6 +116,15 @@ impl Fellows<'_> {
         let all = saved.chain(self.proposed.iter().cloned());
         all.filter(|ladder| ladder.submitter == Submitter::Wallet).find_map(pick)
     }
+}
+
+/// What a rung pays with the ancestors that are unconfirmed now. Its saved priority is from another tip.
+fn feerate_alone(ladder: &Record, rung: usize, cx: &Context<'_>) -> FeeRate {
+    let child = &ladder.rungs()[rung].child;
+    let family = RungOutlook::of([child.txid()], ladder, cx.pool, cx.chain).unconfirmed;
+    // One that has confirmed has lost its coins, and with them its fee.
+    let sum = family.iter().map(|tx| ladder.feerate(tx, cx.chain)).reduce(|sum, it| sum + it);
+    sum.map_or_else(|| safe_price(cx), |sum| sum.lower(ladder.feerate(child, cx.chain)))
 }
 
 /// A rung that pays more than this makes the next block.
