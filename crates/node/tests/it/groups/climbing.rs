@@ -116,3 +116,27 @@ fn a_follower_shows_no_top_rung_of_a_ladder_that_the_log_has_just_ended() {
     group.run_ms(5_000);
     assert_eq!(group.shown(&rungs), None);
 }
+
+#[test]
+fn a_groups_deadline_goes_by_the_builders_height_while_no_block_arrives() {
+    let (mut group, rungs) = (Group::new(14), rungs_on(&Utxo::genesis(1)));
+    group.call_leader(ladder(&rungs, 5));
+    MEMBERS.into_iter().for_each(|host| group.rig.hosts[host].hears_blocks = false);
+    for rung in [0, 7] {
+        group.mine(Vec::new());
+        group.run_ms(8_000);
+        assert_eq!(group.shown(&rungs), Some(rung));
+    }
+}
+
+#[test]
+fn a_follower_passes_on_a_quote_that_its_leader_cannot_hear() {
+    let (mut group, rungs) = (Group::new(15), rungs_on(&Utxo::genesis(1)));
+    let leader = group.roles()[0];
+    group.rig.carries_gossip = false;
+    group.rig.cut(BUILDER, leader);
+    group.call(BUILDER, package(&spend(Utxo::genesis(1), 5_000)));
+    group.call(leader, ladder(&rungs, 99));
+    group.run_ms(2_000);
+    assert_eq!(group.shown(&rungs), Some(3));
+}

@@ -1,4 +1,4 @@
-//! A ladder goes by the refusals of builders that have its node's blocks.
+//! A ladder goes by the answers of builders that have its node's blocks.
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Tx};
@@ -56,4 +56,20 @@ fn most_builders_are_heeded_in_the_end_although_they_never_get_the_block() {
     world.submit(FAR_DEADLINE);
     world.run_s(15);
     assert_eq!(world.rung_at(2), Some(RUNG_TO_OUTBID));
+}
+
+#[test]
+fn blocks_raise_a_ladder_that_most_builders_hold_although_its_parent_is_pinned_here() {
+    let mut world = World::on(network(4, 0, BLOCK_VBYTES, true), 12, 1);
+    world.rig.kill(2, 0);
+    world.submit(FAR_DEADLINE);
+    world.run_s(3);
+    let pin = TxBuilder::new([Utxo::genesis(0)]).fee_sat(900_000).build();
+    world.pool_only_at(&[world.wallet], &[vec![pin]]);
+    world.rig.carries_gossip = false;
+    for rung in 1..=3 {
+        world.pass_over(false);
+        world.run_s(3);
+        assert_eq!((world.rung_at(0), world.rung_at(world.wallet)), (Some(rung), None));
+    }
 }

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_linearize::FeeRate;
-use ferro_node::{Call, Import, Listing, Query, Submission};
+use ferro_node::{
+    Arming, Call, Import, Listing, PackageState, Query, Reply, SavedReply, Submission,
+};
 
 use crate::rig::network;
 use world::{BLOCK_VBYTES, World};
@@ -113,4 +115,17 @@ fn imports_that_wait_for_their_checks_do_not_keep_a_ladder_from_its_deadline() {
     world.pass_over(false);
     world.run_s(10);
     assert_eq!(world.rung_at(0), Some(3));
+}
+
+#[test]
+fn a_ladder_that_has_confirmed_can_be_armed_again() {
+    let mut world = World::new(1, 4, 1);
+    let ladder = Some((world.rungs.clone(), FAR_DEADLINE));
+    world.mine_at(0, Some(vec![world.parent.clone(), world.rungs[1].clone()]));
+    let arming = Arming { txs: vec![world.parent.clone()], ladder, funding: None };
+    world.rig.call(world.wallet, Call::Arm(arming));
+    world.run_s(3);
+    let (_, reply) = world.rig.replies.pop_back().unwrap();
+    assert!(matches!(reply, Reply::Saved(SavedReply::Watching(Ok(_)))), "{reply:?}");
+    assert_eq!(world.listed().state, Some(PackageState::Confirmed));
 }

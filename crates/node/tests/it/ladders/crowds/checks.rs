@@ -12,7 +12,8 @@ impl Crowd {
             let broken = |kind: &str, detail| {
                 Err(Violation { kind: kind.into(), detail: format!("ladder {at} {detail}") })
             };
-            if let Some(rung) = highest_seen(ladder, venue).filter(|rung| *rung > ladder.allowed) {
+            let rung = highest_seen(ladder, venue);
+            if rung > ladder.allowed {
                 let detail = format!("showed rung {rung}, where {} would do", ladder.allowed);
                 return broken("a ladder overpays", detail);
             }
@@ -48,14 +49,8 @@ impl Crowd {
 }
 
 /// The highest rung that is in the chain, a pool or an event.
-fn highest_seen(ladder: &Ladder, venue: &Venue) -> Option<usize> {
-    let is_seen = |rung: &Tx| {
-        let (txid, mut hosts) = (rung.txid(), venue.rig.hosts.iter().enumerate());
-        venue.chain().confirmed_height(&txid).is_some()
-            || hosts.any(|(at, host)| {
-                venue.rig.node(at).pool().contains(&txid)
-                    || host.events.iter().any(|event| event.txids.contains(&txid))
-            })
-    };
-    ladder.rungs.iter().rposition(is_seen)
+fn highest_seen(ladder: &Ladder, venue: &Venue) -> usize {
+    let is_confirmed = |rung: &Tx| venue.chain().confirmed_height(&rung.txid()).is_some();
+    let pooled = (0..venue.rig.hosts.len()).filter_map(|host| venue.rung_at(host, &ladder.rungs));
+    pooled.chain(ladder.rungs.iter().position(is_confirmed)).fold(ladder.told, usize::max)
 }

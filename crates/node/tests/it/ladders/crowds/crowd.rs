@@ -1,7 +1,8 @@
 //! Ladders that meet, and the highest rung that each has had a reason to show.
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::{ChainView, Tx, Txid};
+use ferro_node::{Event, EventKind};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -45,6 +46,8 @@ pub struct Ladder {
     /// Present once it is saved or armed.
     pub deadline: Option<Deadline>,
     pub allowed: usize,
+    /// The highest rung that an event has named.
+    pub told: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +90,7 @@ impl Crowd {
                 first_sat,
                 deadline: None,
                 allowed: 0,
+                told: 0,
             }
         };
         let ladders = (0..count).map(ladder).collect();
@@ -132,6 +136,26 @@ impl Crowd {
             None => None,
         };
         height.is_some_and(|height| chain.tip().height + LAST_BLOCKS >= height)
+    }
+
+    /// Takes an event, and describes it if it bears on a rung.
+    pub fn note(&mut self, event: &Event) -> Option<String> {
+        let (at, rung) = event.txids.iter().find_map(|txid| self.place_of(txid))?;
+        self.ladders[at].told = self.ladders[at].told.max(rung);
+        match &event.kind {
+            EventKind::Climbed { .. } => Some(format!("{at} climbs to {rung}")),
+            EventKind::BuilderRefused(_, refusal) => {
+                let conflicts =
+                    Vec::from_iter(refusal.conflicts.iter().map(|it| self.place_of(it)));
+                Some(format!("{at} on {rung} is refused, {} {conflicts:?}", refusal.reason))
+            }
+            _ => None,
+        }
+    }
+
+    fn place_of(&self, txid: &Txid) -> Option<(usize, usize)> {
+        let rung_of = |ladder: &Ladder| ladder.rungs.iter().position(|rung| rung.txid() == *txid);
+        self.ladders.iter().enumerate().find_map(|(at, ladder)| Some((at, rung_of(ladder)?)))
     }
 
     /// Gives each ladder the allowance that `rung` names, if that is higher.

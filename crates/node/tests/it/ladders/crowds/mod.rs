@@ -84,6 +84,21 @@ impl Crowds {
         let Self { venue, crowd, story, .. } = self;
         venue.run_s(REST_S);
         crowd.allow(|crowd, ladder| crowd.is_pressing(ladder, venue.chain()).then_some(TOP));
+        // A reorganization can bring any rival into any ladder's way.
+        crowd.allow(|crowd, ladder| {
+            // A claim makes the ladder twice the size of a rival.
+            let weight = 1 + u64::from(ladder.claim.is_some());
+            let rungs = crowd
+                .sent
+                .iter()
+                .filter_map(|(_, fee_sat)| ladder.rung_to_replace(weight * fee_sat));
+            rungs.max().filter(|_| crowd.is_contended(venue.chain()))
+        });
+        for host in venue.keepers.clone() {
+            for event in std::mem::take(&mut venue.rig.hosts[host].events) {
+                story.extend(crowd.note(&event).map(|text| format!("      at {host}: {text}")));
+            }
+        }
         let rungs_at = |host| {
             let digit =
                 |it: &crowd::Ladder| char::from_digit(venue.rung_at(host, &it.rungs)? as u32, 10);
@@ -180,8 +195,7 @@ impl Crowds {
         let fee_sat = victim.fee_sat(self.rng.random_range(0..TOP - 1)) + 500;
         let rival = victim.rival.clone().fee_sat(fee_sat).build();
         self.crowd.allow(|crowd, ladder| {
-            let meets_it = crowd.is_contended(chain) || ladder.rungs == crowd.ladders[at].rungs;
-            ladder.rung_to_replace(fee_sat).filter(|_| meets_it)
+            ladder.rung_to_replace(fee_sat).filter(|_| ladder.rungs == crowd.ladders[at].rungs)
         });
         self.push(&format!("a rival of {at} for {fee_sat} sat"), rival.clone());
         self.crowd.sent.push((rival, fee_sat));

@@ -1,0 +1,155 @@
+"""One member's own pool or late log must not raise a group's ladder."""
+import time
+
+import fault_cases
+from groups_cases import Group, fee_at, hexes, outcome, rungs_of
+from harness import CASES, Tx, case, coin, need, promise, run_cases, wait
+
+CASES.clear()  # those of the imported files
+
+
+def submit_on_first_rung(group, rungs):
+    answer = group.gateway.submitladder([], hexes(rungs), 1_000)
+    need(answer["package_msg"] == "success" and rungs[0].wtxid in answer["tx-results"], "the ladder did not start on its first rung")
+
+
+def ladder_after_a_rival_has_left(group, k, waits_for_all):
+    """The rival is replaced through its other coin. The wallet submits once the gateway no longer shows it."""
+    rival, cancel, rungs = Tx([coin(k), coin(k + 1)], 100_000), Tx([coin(k + 1)], 101_000), rungs_of(coin(k))
+    group.builder.accept(rival), group.builder.abandonpackage(rival.txid)
+    wait(lambda: all(it.holds(rival) for it in group.members), "the rival to spread")
+    group.builder.accept(cancel)
+    wait(lambda: all(it.holds(cancel) for it in (group.members if waits_for_all else [group.gateway])), "the rival to leave")
+    submit_on_first_rung(group, rungs)
+    return rungs
+
+
+def fees_after_rivals_have_left(waits_for_all):
+    """No fault. Only, the followers are 100 ms further from the builder than the leader is."""
+    with fault_cases.Group() as group:
+        time.sleep(1)
+        for member in group.members:
+            if member.getgroupinfo()["group"]["role"] != "leader":
+                group.routes[member, group.builder].delay = 0.1
+        ladders = [ladder_after_a_rival_has_left(group, 2 * k, waits_for_all) for k in range(10)]
+        time.sleep(1)
+        return [fee_at(group.builder, rungs) for rungs in ladders]
+
+
+@case
+def follower_that_is_late_for_gossip_raises_no_ladder():
+    need(set(fees_after_rivals_have_left(True)) == {1_000}, "the control climbed")
+    fees = fees_after_rivals_have_left(False)
+    promise(set(fees) == {1_000}, f"ten ladders were acknowledged at 1000 sat with no live rival, and pay {fees}")
+
+
+def fee_after_a_pin_was_evicted(has_large_pool):
+    """The builder and the leader have evicted a pin for good. One follower may have room for it."""
+    small = "[pool]\nmax_vbytes = 150000\n"
+    with fault_cases.Group(settings=["" if has_large_pool else small, small, small]) as group:
+        builder, (odd, *rest) = group.builder, group.members
+        builder.stop(), builder.start(settings=small).reaches(1)
+        group.depose(odd)
+        pin, rungs = Tx([coin(0)], 120_000, pad=60_000), [Tx([coin(0)], 2_000 << n) for n in range(10)]
+        builder.accept(pin), builder.abandonpackage(pin.txid)
+        wait(lambda: all(it.holds(pin) for it in group.members), "the pin to spread")
+        builder.accept(Tx([coin(1)], 500_000, pad=95_000))
+        wait(lambda: not any(it.holds(pin) for it in [builder, *rest]), "the pin's eviction")
+        time.sleep(1)
+        submit_on_first_rung(group, rungs)
+        time.sleep(2)
+        return fee_at(builder, rungs)
+
+
+@case
+def follower_with_a_larger_pool_raises_no_ladder():
+    need(fee_after_a_pin_was_evicted(False) == 2_000, "the control climbed")
+    fee = fee_after_a_pin_was_evicted(True)
+    promise(fee == 2_000, f"it was acknowledged at 2000 sat, which makes the next block, and pays {fee}")
+
+
+def fee_after_a_rival_has_died(follower_is):
+    """The members are 100 ms apart, there and back, so the gateway also parks the call. A block has conflicted a rival."""
+    with Group(delay=0.05) as group:
+        leader, follower, other = group.settled()
+        builder, rival, rungs = group.builder, Tx([coin(0), coin(1)], 100_000), rungs_of(coin(0))
+        builder.accept(rival), builder.abandonpackage(rival.txid)
+        wait(lambda: all(it.holds(rival) for it in group.members), "the rival to spread")
+        if follower_is == "late":
+            group.wires[follower, builder].delay = 1
+        if follower_is == "cut off":
+            group.cut(follower, [leader, other, builder])
+        group.block(Tx([coin(1)], 1_000), at=[leader, other, group.gateway] + [follower] * (follower_is == "in step"))
+        need(follower.holds(rival) == (follower_is != "in step"), "the follower's pool is not as planned")
+        answer = group.gateway.submitladder([], hexes(rungs), 1_000)
+        need(answer["package_msg"] == "success" and rungs[0].wtxid in answer["tx-results"], "the ladder did not start on its first rung")
+        time.sleep(1)
+        group.mend()
+        time.sleep(3)
+        return fee_at(builder, rungs)
+
+
+def pays_its_first_rung(follower_is):
+    need(fee_after_a_rival_has_died("in step") == 1_000, "the control climbed")
+    fee = fee_after_a_rival_has_died(follower_is)
+    promise(fee == 1_000, f"it was acknowledged at 1000 sat with no live rival, and pays {fee} before any block")
+
+
+@case
+def follower_that_is_late_for_a_block_parks_no_dear_rung():
+    pays_its_first_rung("late")
+
+
+@case
+def follower_that_is_cut_off_below_the_shown_tip_parks_no_dear_rung():
+    pays_its_first_rung("cut off")
+
+
+def fee_at_a_new_leader(lacks_the_block):
+    """A cut leaves the old leader alone, just as a block conflicts a rival. The gateway shows that block."""
+    with Group() as group:
+        old, *rest = group.settled()
+        builder, rival, rungs = group.builder, Tx([coin(0), coin(1)], 100_000), rungs_of(coin(0))
+        builder.accept(rival), builder.abandonpackage(rival.txid)
+        wait(lambda: all(it.holds(rival) for it in group.members), "the rival to spread")
+        for member in rest:
+            group.cut(member, [old] + [builder] * lacks_the_block)
+        group.block(Tx([coin(1)], 1_000), at=[old, group.gateway] + ([] if lacks_the_block else rest))
+        group.leader_first(rest)
+        time.sleep(1)
+        outcome(lambda: group.gateway.submitladder([], hexes(rungs), 1_000))
+        group.mend()
+        time.sleep(3)
+        return fee_at(builder, rungs)
+
+
+@case
+def leader_below_the_shown_tip_picks_no_dear_rung():
+    need(fee_at_a_new_leader(False) == 1_000, "the control climbed")
+    fee = fee_at_a_new_leader(True)
+    promise(fee in (None, 1_000), f"the gateway had shown the block that ended the rival, and the ladder pays {fee}")
+
+
+def fee_after_a_block(pause_s):
+    """No fault. The members are 100 ms apart, there and back."""
+    with Group(delay=0.05) as group:
+        leader = group.settled()[0]
+        rungs, bump = rungs_of(coin(0)), Tx([coin(0)], 1_500)
+        leader.submitladder([], hexes(rungs), 4)
+        time.sleep(0.5)
+        group.gateway.accept(bump)
+        time.sleep(pause_s)
+        group.block()
+        time.sleep(1.5)
+        return fee_at(group.builder, [bump, *rungs])
+
+
+@case
+def follower_shows_no_rung_of_a_ladder_that_its_log_has_ended():
+    need(fee_after_a_block(0.5) == 1_500, "the control paid a rung")
+    fee = fee_after_a_block(0)
+    promise(fee == 1_500, f"a bump of 1500 sat had ended the ladder before the block was made, and the builder holds {fee}")
+
+
+if __name__ == "__main__":
+    run_cases()
