@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent review of the design
-- **Cases:** `unconfirmed_fee_coin_does_not_put_off_an_armed_deadline`
+- **Cases:** `unconfirmed_fee_coin_does_not_put_off_an_armed_deadline`, `a_groups_deadlines_wait_for_neither_a_fee_coin_nor_a_full_disk`
 - **Tests:** `an_unconfirmed_fee_coin_does_not_put_the_deadline_off`, `unconfirmed_fee_coin_does_not_put_off_an_armed_deadline`
 
 ## How it showed

@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent test of saved records
-- **Cases:** `armed_ladders_bid_against_each_other`
+- **Cases:** `armed_ladders_bid_against_each_other`, `a_groups_ladders_on_one_coin_do_not_bid_against_each_other`
 - **Tests:** `a_rival_is_outbid_although_another_ladder_spends_from_it`, `armed_ladders_bid_against_each_other`
 
 ## How it showed

@@ -26,7 +26,7 @@ The payment is the cluster's worst chunk, and too small to make room. So each re
 
 A ladder waits whenever another ladder's rung that pays for the next block would have to go. It still outbids them if a third conflict double-spends it or its ancestors, or spends from that rung. The model has the same rule.
 
-Still owed: a conflict that a builder names, and that this node has neither pooled nor saved in a ladder, may be a pin. It is outbid, even if it is a bystander.
+A bystander that the node has not seen [has a page of its own](unseen-bystander-raises-a-ladder.md).
 
 ## Cost
 

@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the independent review of the design
-- **Cases:** `justices_of_one_version_3_cheat_do_not_bid_against_each_other`, `justices_that_overfill_a_cluster_do_not_bid_against_each_other`
+- **Cases:** `justices_of_one_version_3_cheat_do_not_bid_against_each_other`, `justices_that_overfill_a_cluster_do_not_bid_against_each_other`, `a_groups_justices_do_not_bid_against_each_other`
 - **Tests:** `justices_that_no_pool_holds_together_all_confirm_on_their_first_rungs`, `a_builder_that_holds_another_ladder_instead_raises_none`, `a_waiting_ladder_still_meets_its_deadline`
 
 ## How it showed

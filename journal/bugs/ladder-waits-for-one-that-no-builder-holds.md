@@ -19,7 +19,7 @@ The fix of `justices-bid-against-each-other` spares a ladder that is `Behind` in
 
 ## Fix
 
-A waiting ladder is not spared while the builders' last news is that they hold it. That relies on the fix of [local-pin-stops-a-ladder](local-pin-stops-a-ladder.md), and shares what is still owed there.
+A waiting ladder is not spared while the builders' last news is that they hold it. That relies on the fix of [local-pin-stops-a-ladder](local-pin-stops-a-ladder.md).
 
 ## Cost
 

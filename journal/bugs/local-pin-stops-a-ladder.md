@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the independent test of the fixes for ladders
 - **Cases:** `a_ladder_climbs_although_only_its_own_node_has_a_rival_of_its_parent`
-- **Tests:** `blocks_count_again_once_the_builders_hold_a_rung_whose_parent_is_pinned_here`
+- **Tests:** `blocks_count_again_once_the_builders_hold_a_rung_whose_parent_is_pinned_here`, `blocks_raise_a_ladder_that_most_builders_hold_although_its_parent_is_pinned_here`
 
 ## How it showed
 
@@ -22,7 +22,7 @@ So it stays false after the builders have taken the next rung. A builder's node 
 
 The news of a delivery updates `is_held` too, and has the ladder reconciled if it was counting no blocks. A new rung forgets the refusals of the last.
 
-Still owed: reading the receipts when a block is counted. The news comes only once 95% of the builders hold the rung, so a smaller majority goes unnoticed unless another builder refuses it.
+That news came only once 95% of the builders held the rung. A ladder is now told whenever most of the answers may have changed.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent test of validity and policy
-- **Cases:** `an_armed_ladder_does_not_climb_while_its_delay_runs`, `a_ladder_does_not_climb_while_a_reorganization_has_locked_it`
+- **Cases:** `an_armed_ladder_does_not_climb_while_its_delay_runs`, `a_ladder_does_not_climb_while_a_reorganization_has_locked_it`, `locks_cost_a_groups_ladders_nothing`
 - **Tests:** `blocks_cost_a_locked_ladder_nothing_even_while_its_node_is_down`, `blocks_cost_nothing_while_the_parent_is_replaced_unless_the_builders_hold_the_rung`
 
 ## How it showed

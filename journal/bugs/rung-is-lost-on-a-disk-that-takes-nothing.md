@@ -11,7 +11,7 @@
 
 This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
-If a ladder climbs past a rival while its node's disk takes no change at all, as when it is read-only or hung, and the node ends before the disk is mended, it comes back on the lower rung. So does a node with a sound disk that dies in the moment between a climb and its write. By then the network, the event stream and `listpackages` may have seen the higher rung, but a status names it only if the write has failed or has taken over 5 s. It climbs again as soon as it meets the rival or its own higher rung, and it still goes to the top for its deadline. Mend the disk before you restart the node.
+If a ladder climbs past a rival while its node's disk takes no change at all, as when it is read-only or hung, and the node ends before the disk is mended, it comes back on the lower rung. So does a node with a sound disk that dies in the moment between a climb and its write. By then the network and `listpackages` may have seen the higher rung, but a status or an event names it only if the write has failed or has taken over 5 s. It climbs again as soon as it meets the rival or its own higher rung, and it still goes to the top for its deadline. Mend the disk before you restart the node.
 
 ## Cause
 
@@ -43,4 +43,4 @@ Take two histories on such a disk. In one a rival came and the ladder outbid it,
 and hears the same from everyone, yet must show the higher rung in the first history and must not in the second. The only other way is not to climb on such a disk, which breaks the promise to climb when outbid. A disk that is slow looks the same until its write ends, so any bound on the wait leaves such a moment.
 
 The same goes for a sound disk, until the write ends. A rung that a copy or a stranger has sent is in the pool before the node can write anything, and the network has seen it already.
-Events and `listpackages` say what the pool holds. They could wait as a status does, but for a bound at most, and the rung would be lost all the same.
+`listpackages` says what the pool holds. It could wait as a status does, but for a bound at most, and the rung would be lost all the same.

@@ -28,4 +28,4 @@ Holding the climb itself [was tried](rung-is-lost-on-a-disk-that-takes-nothing.m
 
 A status that meets a climb takes one sync longer, or up to 5 s on a disk that has stalled. The rest of its batch waits with it.
 A gateway waits a second, by default, for nodes that are slower than the first to answer. If too many are, it says `may_be_stale`.
-Events and `listpackages` do not wait, so [the rung that they name can still be lost](rung-is-lost-on-a-disk-that-takes-nothing.md).
+[Events now wait too](rung-is-lost-on-a-sound-disk.md). `listpackages` does not, so [the rung that it names can still be lost](rung-is-lost-on-a-disk-that-takes-nothing.md).

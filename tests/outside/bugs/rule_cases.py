@@ -189,4 +189,5 @@ def deadline_goes_by_the_height_that_the_builders_have_signed():
     promise(pays_top_at_deadline(False), "one block before the deadline, the builder has lacked the top rung for 25 s")
 
 
-run_cases()
+if __name__ == "__main__":
+    run_cases()
