@@ -9,7 +9,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
 - A node that lost `saved/` and was marked complete under 5c6418f6 still skips its older backup after the upgrade.
 - A waiting payment that was replaced only at the builders stays in view at its relay.
-- A justice waits behind another wallet's ladder on the same node, even one that spends its coin.
 - Two flipped bits of 419 in an Electrum index's version file made every start abort.
 - An armed claim stays armed while the whole chain is shorter than its sweep's delay.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.

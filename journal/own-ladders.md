@@ -21,3 +21,5 @@ A ladder passed every refused rung, without asking who was in its way. So two la
 ## What is left
 
 Different ladders on separate nodes still outbid each other. A ladder that meets the rung of a record which its node has yet to fire can climb over it once.
+
+A justice also waits behind another wallet's ladder on the same node, even one that spends its coin. That is no bug. A node cannot tell its wallets apart, and such a ladder looks just like the same justice signed again. Any of them could simply abandon the justice, so [the manual](../docs/security.md) gives wallets that distrust each other a node each.
