@@ -79,6 +79,8 @@ pub enum Scenario {
     Faults,
     /// Three or five members of a group fail at random, while wallets call them through routers
     Group,
+    /// The same with armings, watches and conflicts, and with late requests, failed reads and slow links
+    Tower,
 }
 
 impl Scenario {
@@ -98,7 +100,8 @@ impl Scenario {
             | Self::Splits
             | Self::UnevenSplits
             | Self::Faults
-            | Self::Group => Vec::new(),
+            | Self::Group
+            | Self::Tower => Vec::new(),
             Self::Bumps => BUMPERS.to_vec(),
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg | Self::SuddenReorg => vec![Kind::Bumps],
@@ -119,12 +122,22 @@ impl Scenario {
 
     /// Whether the network is broken for a while, and packages are timed only after that.
     pub(crate) fn heals(self) -> bool {
-        matches!(self, Self::Splits | Self::UnevenSplits | Self::Faults | Self::Group)
+        matches!(self, Self::Splits | Self::UnevenSplits) || self.has_faults()
     }
 
     /// Whether its seed draws its settings, and makes nodes fail.
     pub fn has_faults(self) -> bool {
-        matches!(self, Self::Faults | Self::Group)
+        self == Self::Faults || self.has_group()
+    }
+
+    pub(crate) fn has_group(self) -> bool {
+        matches!(self, Self::Group | Self::Tower)
+    }
+
+    /// A group ends its settled records after this many blocks, so that a short run sees it. No request may be
+    /// later than that.
+    pub(crate) fn keep_blocks(self) -> u32 {
+        if self == Self::Tower { 32 } else { 4 }
     }
 
     /// Whether some links or carriers pass on everything but what is timed.

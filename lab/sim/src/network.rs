@@ -29,8 +29,6 @@ const MAX_CROWD_LINKS: usize = 256;
 /// The links that a silent relay opens. It does harm only by offering a package first, and with the
 /// usual eight it is luck whether it ever does so to a builder. It also dials each of those.
 const SILENT_RELAY_OUTBOUND: usize = 24;
-/// A group ends its settled records after this many blocks, so that a short run sees it.
-pub(crate) const KEEP_BLOCKS: u32 = 4;
 const PORT: u16 = 18_644;
 /// Nodes join at this rate, as fast as three bootstrap nodes can shake hands with room to spare.
 const JOINS_PER_S: f64 = 2_000.0;
@@ -70,7 +68,7 @@ impl Network {
                 address: address_of(index, is_crowd(index)),
             })
             .collect();
-        let members = plan.members.filter(|_| plan.scenario == Scenario::Group).unwrap_or(0);
+        let members = plan.members.filter(|_| plan.scenario.has_group()).unwrap_or(0);
         let members = plan.nodes - members..plan.nodes;
         // Members are in one region, but for one in some runs.
         let near = members.start + usize::from(plan.seed.is_multiple_of(4))..members.end;
@@ -144,6 +142,8 @@ impl Network {
         if host.storage.lies {
             host.storage.saved = Default::default();
         }
+        // A start that fails for a read would only be made again.
+        host.storage.saved.fail_reads(0);
         let relay = index.checked_sub(self.builders);
         if self.plan.scenario == Scenario::Islands && relay.is_some_and(|relay| relay % 3 == 0) {
             host.besiege(Siege::Marooned { builders: self.builders, companions: Vec::new() });
@@ -301,7 +301,7 @@ impl Network {
             let short =
                 LogLimits { compaction_entries: 4, absent_bytes: 8 << 10, ..LogLimits::default() };
             let limits = if plan.seed.is_multiple_of(3) { LogLimits::default() } else { short };
-            settings.saved.keep_blocks = KEEP_BLOCKS;
+            settings.saved.keep_blocks = plan.scenario.keep_blocks();
             settings.group = GroupSettings { members, limits };
         }
         if let Some(planted) = plan.plant {

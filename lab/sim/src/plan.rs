@@ -34,7 +34,7 @@ pub struct Plan {
     /// Builders [default: a sixth of the nodes, and at most 40]
     #[arg(long)]
     pub builders: Option<usize>,
-    /// The size of the group in `group`, which has one builder and one relay besides [default: 3 or 5]
+    /// The size of the group in `group` and `tower`, which have one builder and one relay besides [default: 3 or 5]
     #[arg(long, value_parser = three_or_five)]
     pub members: Option<usize>,
     /// The same seed gives the same run
@@ -103,7 +103,7 @@ impl Plan {
     /// The time between blocks, or 0 if the scenario makes them.
     pub fn block_interval_s(&self) -> u32 {
         match self.scenario {
-            Scenario::Splits | Scenario::UnevenSplits | Scenario::Faults | Scenario::Group => 0,
+            scenario if scenario.heals() => 0,
             // Quick blocks would decide most contests early, and carry what gossip failed to.
             Scenario::Pins
             | Scenario::Withhold
@@ -164,7 +164,7 @@ impl Plan {
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(32));
         let nodes = rng.random_range(self.nodes.min(3)..=self.nodes);
         let mut pick = |choices: &[u64]| choices.choose(rng).copied().unwrap_or_default();
-        if self.scenario == Scenario::Group {
+        if self.scenario.has_group() {
             let members = self.members.unwrap_or(pick(&[3, 5]) as usize);
             let (nodes, tx_per_s) = (members + 2, self.tx_per_s.or(Some(1.0)));
             return Self {

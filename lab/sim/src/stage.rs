@@ -128,8 +128,13 @@ impl Stage {
 
     /// Makes a call of the scenario's own, now.
     pub(crate) fn call(&mut self, host: usize, call: Call) -> CallId {
+        self.call_later(self.network.world.now(), host, call)
+    }
+
+    /// The same for one that reaches the node only `at` that moment.
+    pub(crate) fn call_later(&mut self, at: Moment, host: usize, call: Call) -> CallId {
         self.next_call += 1;
-        self.call_at(self.network.world.now(), host, CallId(self.next_call), call);
+        self.call_at(at, host, CallId(self.next_call), call);
         CallId(self.next_call)
     }
 
@@ -185,14 +190,22 @@ impl Stage {
     pub(crate) fn wait_until(&mut self, patience: Duration, is_ready: impl Fn(&Self) -> bool) {
         let end = self.network.world.now() + patience;
         while self.network.world.now() < end && !is_ready(self) {
-            self.network.slow_the_builders();
-            for (host, note) in self.network.world.step() {
-                if let Note::Broke(promise) = note {
-                    self.violations.push(format!("node {host}: {promise}"));
-                }
-            }
+            self.step();
         }
         self.start = self.network.world.now();
+    }
+
+    /// One step of that. Returns each reply, with its host and its call.
+    pub(crate) fn step(&mut self) -> Vec<(usize, CallId, Box<Reply>)> {
+        self.network.slow_the_builders();
+        let mut replies = Vec::new();
+        for (host, note) in self.network.world.step() {
+            match note {
+                Note::Broke(promise) => self.violations.push(format!("node {host}: {promise}")),
+                Note::Replied(_, id, reply) => replies.push((host, id, reply)),
+            }
+        }
+        replies
     }
 
     pub(crate) fn wait(&mut self, span: Duration) {

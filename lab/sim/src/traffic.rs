@@ -34,7 +34,7 @@ impl Traffic {
         let peak = Profile::peak(stage.plan.tx_per_s(), stage.duration());
         let Stage { plan, network, wallet_nodes, are_pools_full, .. } = stage;
         // A group's rescues come from its own script.
-        let rescues_per_s = if plan.scenario == Scenario::Group { 1.0 } else { peak.rescues_per_s };
+        let rescues_per_s = if plan.scenario.has_group() { 1.0 } else { peak.rescues_per_s };
         let profile = Profile { exits_per_s: plan.exits_per_s(), rescues_per_s, ..peak };
         let interval = Duration::from_secs(plan.block_interval_s().into());
         let terrain = Terrain {

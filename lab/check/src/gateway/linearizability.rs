@@ -2,9 +2,10 @@
 //! moment between its sending and its reply. `todc_utils` does the search, by the algorithm of Wing,
 //! Gong and Lowe. Channels share no coin, so each is searched by itself.
 //!
-//! A call in doubt may take effect at any later time, whole, with two limits. An abandonment never
-//! ends a record that was first sent after its reply. And a submission saves nothing once a call
-//! that was sent after its reply has abandoned its record, or outbid it.
+//! A call in doubt may take effect at any later time, whole, with three limits. An abandonment never
+//! ends a record that was first sent after its reply. A submission saves nothing once a call that
+//! was sent after its reply has abandoned its record, or outbid it. And once a gateway has answered
+//! -20, the call ends no record that a later call has had acknowledged.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -14,7 +15,7 @@ use todc_utils::linearizability::history::{Action, History};
 
 use super::history::Entry;
 use super::one_disk::{Claim, Effect, OneDisk, Records, Step};
-use super::shared::{Answer, Ask, Exchange};
+use super::shared::{Answer, Ask, Exchange, Server};
 use super::{Promise, Report};
 
 /// Steps of one search, whose memory is at most this many times a channel's length.
@@ -99,6 +100,7 @@ fn search(calls: &[Call<'_>], until_us: u64) -> Verdict {
             effect,
             claim,
             voids,
+            outlasts: outlasts(call, calls),
             has_predecessor,
             successor: None,
             fuel: &fuel,
@@ -125,12 +127,10 @@ fn search(calls: &[Call<'_>], until_us: u64) -> Verdict {
 }
 
 fn effect(call: &Call<'_>, calls: &[Call<'_>]) -> Effect {
-    let (saves, ends) = match call.ask {
-        Ask::Submit(record) => (1 << record, (1 << record) - 1),
-        Ask::Abandon(name) => (0, named(name)),
-        Ask::Status(_) | Ask::List => return Effect::None,
-    };
-    if call.answer.is_effective() {
+    let (saves, ends) = call.ask.effects();
+    if saves | ends == 0 {
+        Effect::None
+    } else if call.answer.is_effective() {
         Effect::Change { saves, ends }
     } else if call.answer.is_doubtful() && saves != 0 {
         Effect::Doubt { saves, ends, may_end: 0 }
@@ -141,7 +141,9 @@ fn effect(call: &Call<'_>, calls: &[Call<'_>]) -> Effect {
             submitted(earlier),
             calls.iter().filter(|other| other.exchange.answered_us >= call.exchange.sent_us),
         );
-        Effect::Doubt { saves, ends: ends & known & !submitted(later), may_end: ends & known }
+        // Any record may have fired by the time that `abandonarmed` arrives.
+        let spared = if call.ask == Ask::Disarm { known } else { submitted(later) };
+        Effect::Doubt { saves, ends: ends & known & !spared, may_end: ends & known }
     } else {
         Effect::None
     }
@@ -181,15 +183,21 @@ fn voids(call: &Call<'_>, calls: &[Call<'_>]) -> Vec<usize> {
     (0..calls.len()).filter(|number| is_overtaken(&calls[*number])).collect()
 }
 
+/// The calls that a gateway had given up on before `call` began.
+fn outlasts(call: &Call<'_>, calls: &[Call<'_>]) -> Vec<usize> {
+    let is_over = |other: &Call<'_>| {
+        matches!((other.answer, other.exchange.server), (Answer::InDoubt, Server::Gateway(_)))
+            && other.exchange.answered_us < call.exchange.sent_us
+    };
+    (0..calls.len()).filter(|number| is_over(&calls[*number])).collect()
+}
+
 fn named(name: Option<u8>) -> Records {
     name.map_or(Records::MAX, |record| 1 << record)
 }
 
 fn submitted<'a>(calls: impl Iterator<Item = &'a Call<'a>>) -> Records {
-    calls.fold(0, |set, call| match call.ask {
-        Ask::Submit(record) => set | 1 << record,
-        _ => set,
-    })
+    calls.fold(0, |set, call| set | call.ask.effects().0)
 }
 
 /// Quotes the first answer that leaves no order, and what led up to it.

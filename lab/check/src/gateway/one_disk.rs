@@ -4,7 +4,7 @@
 //! still possible. A clear answer rules some out, and is wrong if it rules out all.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use todc_utils::specifications::Specification;
@@ -19,6 +19,8 @@ pub(super) struct State {
     possible: BTreeSet<Records>,
     /// The calls in doubt that can no longer take effect.
     void: BTreeSet<usize>,
+    /// For each call in doubt, the records that it can no longer end.
+    spared: BTreeMap<usize, Records>,
     /// The calls of batches whose turn has come.
     due: BTreeSet<usize>,
 }
@@ -32,6 +34,8 @@ pub(super) struct Step<'a> {
     pub claim: Claim,
     /// The calls in doubt that it overtakes for good.
     pub voids: Vec<usize>,
+    /// Those that cannot end what it saves.
+    pub outlasts: Vec<usize>,
     /// Whether it must wait for an earlier call of its batch.
     pub has_predecessor: bool,
     /// The call of its batch that waits for it.
@@ -94,18 +98,24 @@ impl<'a> Specification for OneDisk<'a> {
         due.remove(&step.number);
         due.extend(step.successor);
         void.extend(&step.voids);
+        let mut spared = state.spared.clone();
+        if let Effect::Change { saves, .. } = step.effect {
+            step.outlasts.iter().for_each(|call| *spared.entry(*call).or_default() |= saves);
+        }
+        let kept = spared.get(&step.number).copied().unwrap_or(0);
         let met = state.possible.iter().copied().filter(|records| step.claim.fits(*records));
         let possible: BTreeSet<_> = match step.effect {
             Effect::Change { saves, ends } => met.map(|records| records & !ends | saves).collect(),
             Effect::Doubt { saves, ends, may_end } if !void.contains(&step.number) => met
                 .flat_map(|records| {
                     let ended = subsets(records & may_end);
-                    ended.map(move |ended| records & !ends & !ended | saves).chain([records])
+                    let after = ended.map(move |ended| records & !ends & !ended | saves);
+                    after.filter(move |after| records & kept & !after == 0).chain([records])
                 })
                 .collect(),
             Effect::None | Effect::Doubt { .. } => met.collect(),
         };
-        (!possible.is_empty(), State { possible, void, due })
+        (!possible.is_empty(), State { possible, void, spared, due })
     }
 }
 

@@ -1,7 +1,8 @@
 //! What wallets that share channels sent and got back.
 //!
 //! A channel has one parent and up to [`MOST_RECORDS`] records, each a child or a ladder. All spend
-//! the same coins, and each pays more than every record with a lower number.
+//! the same coins, and each pays more than every record with a lower number. On a watchtower's channel
+//! the records are armed justices or watched outpoints instead, and none bears on another.
 
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +39,12 @@ pub enum Server {
 pub enum Ask {
     /// `submitpackage` or `submitladder`.
     Submit(u8),
-    /// `abandonpackage`.
+    /// `armpackage`, `armladder` or `watchoutpoints`.
+    Keep(u8),
+    /// `abandonpackage` or `unwatchoutpoints`.
     Abandon(Option<u8>),
+    /// `abandonarmed`, before any record can have fired.
+    Disarm,
     /// `getpackagestatus`.
     Status(Option<u8>),
     /// `listpackages`, for the parent.
@@ -72,6 +77,19 @@ pub enum Answer {
     Unsure,
     /// Anything else.
     Nonsense(String),
+}
+
+impl Ask {
+    /// The records that it saves, and those that it ends. Bit `n` is record `n`.
+    pub fn effects(self) -> (u64, u64) {
+        match self {
+            Self::Submit(record) => (1 << record, (1 << record) - 1),
+            Self::Keep(record) => (1 << record, 0),
+            Self::Abandon(Some(record)) => (0, 1 << record),
+            Self::Abandon(None) | Self::Disarm => (0, u64::MAX),
+            Self::Status(_) | Self::List => (0, 0),
+        }
+    }
 }
 
 impl Answer {

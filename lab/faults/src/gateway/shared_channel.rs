@@ -66,6 +66,7 @@ impl SharedChannel {
             Ask::Abandon(name) => ("abandonpackage", json!([txid(name)])),
             Ask::Status(name) => ("getpackagestatus", json!([txid(name)])),
             Ask::List => ("listpackages", json!([{"txid": txid(None)}])),
+            Ask::Keep(_) | Ask::Disarm => unreachable!("these wallets only submit"),
         }
     }
 
@@ -91,6 +92,7 @@ impl SharedChannel {
             }
             Ask::Submit(_) => Answer::Refused(result["refusal"]["reason"].as_str()?.to_owned()),
             Ask::Abandon(_) => result.is_null().then_some(Answer::Done)?,
+            Ask::Keep(_) | Ask::Disarm => return None,
             Ask::Status(_) => {
                 let status = Shown::deserialize(result).ok()?;
                 let record = self.record_of(&status).filter(|_| !status.may_be_stale);

@@ -51,8 +51,8 @@ fn call_rows(exchange: &Exchange) -> impl Iterator<Item = String> {
     exchange.calls.iter().filter_map(|(ask, answer)| {
         let call = match (exchange.server, ask) {
             (Server::Node(_), _) => return None,
-            (_, Ask::Submit(_)) => "submission",
-            (_, Ask::Abandon(_)) => "abandonment",
+            (_, Ask::Submit(_) | Ask::Keep(_)) => "submission",
+            (_, Ask::Abandon(_) | Ask::Disarm) => "abandonment",
             (_, Ask::Status(_)) => "status",
             (_, Ask::List) => "listing",
         };

@@ -28,6 +28,8 @@ pub(super) struct Wire {
     pub(super) frames_coming: u32,
     /// The events that wait for the processor: the rescues and the blocks that are read ahead, and the rest.
     pub(super) due: [VecDeque<Scheduled>; 4],
+    /// Until then it is filled by a group's messages, if its rate is limited.
+    pub(super) busy_until: Moment,
     /// The time that its fees have bought.
     pub(super) credit: Duration,
 }

@@ -78,7 +78,7 @@ impl Scenario {
         if self.fills_pools() || matches!(self, Self::Pins | Self::Faults) {
             scripts.push(Box::new(Pins::default()));
         }
-        if self == Self::Group {
+        if self.has_group() {
             scripts.push(Box::new(Group::default()));
         } else if self.heals() {
             scripts.push(Box::new(Healing::default()));

@@ -19,7 +19,7 @@ use self::line::Line;
 pub use self::line::PacketCounts;
 use self::scheduling::Backlog;
 pub use self::siege::Siege;
-use super::event::{End, Event, Scheduled};
+use super::event::{End, Event, Frame, Scheduled};
 use super::links::{Links, Wire};
 use super::{Atlas, Mail, Process, Storage};
 
@@ -30,11 +30,14 @@ pub struct Host {
     index: u32,
     /// How often a process has been started or killed here.
     life: u32,
+    started_at: Moment,
     process: Option<Process>,
     /// Its disk.
     pub storage: Storage,
     /// How far its wall clock is off.
     pub skew_ms: i64,
+    /// How long each byte that it sends to another member fills their link.
+    pub group_byte_time: Duration,
     queue: BinaryHeap<Scheduled>,
     backlog: Backlog,
     events_caused: u64,
@@ -86,9 +89,11 @@ impl Host {
         Self {
             index,
             life: 0,
+            started_at: Moment::START,
             process: None,
             storage: Storage::default(),
             skew_ms: 0,
+            group_byte_time: Duration::ZERO,
             queue: BinaryHeap::new(),
             backlog: Backlog::default(),
             events_caused: 0,
@@ -111,6 +116,11 @@ impl Host {
     /// What runs here.
     pub fn process(&self) -> Option<&Process> {
         self.process.as_ref()
+    }
+
+    /// When the last process was started.
+    pub fn started_at(&self) -> Moment {
+        self.started_at
     }
 
     /// The honest node that runs here, if one does.
@@ -140,7 +150,7 @@ impl Host {
     /// Starts a process, in place of any other.
     pub fn start(&mut self, process: Process) {
         self.cut_power();
-        self.process = Some(process);
+        (self.process, self.started_at) = (Some(process), self.now);
         self.schedule_input(self.now, Input::Timer);
     }
 
@@ -352,7 +362,17 @@ impl Host {
         }
     }
 
-    fn post(&mut self, host: u32, leaves: Moment, event: Event, world: &mut Surroundings<'_>) {
+    fn post(&mut self, host: u32, mut leaves: Moment, event: Event, world: &mut Surroundings<'_>) {
+        if let Event::Arrived {
+            frame: Frame { content: Ok(Message::Group(_)), bytes, .. },
+            from,
+            ..
+        } = &event
+            && let Some(wire) = self.links.wires.get_mut(&from.link)
+        {
+            wire.busy_until = wire.busy_until.max(leaves) + self.group_byte_time * *bytes;
+            leaves = wire.busy_until;
+        }
         let at = leaves + world.atlas.one_way(self.index, host);
         world.mail.post(host, self.cause(at, event));
     }

@@ -3,26 +3,34 @@
 //! What they saw must be linearizable. Once all is mended, the members must agree and have nothing parked.
 //! Then all but one are killed, and that one must meet a ladder's deadline alone. Last, blocks settle every
 //! channel, and all members must end its records.
+//!
+//! The scenario `tower` adds a watchtower's calls and three kinds of fault, and judges what the builder is shown.
 
+mod aftermath;
 mod channel;
 mod routers;
 mod sabotage;
+mod shown;
+mod tower;
 
 use std::time::Duration;
 
-use ferro_chain::{ChainView, Script as Payout};
+use ferro_chain::ChainView;
 use ferro_check::gateway::history::Entry;
 use ferro_check::gateway::judge;
 use ferro_check::gateway::shared::{Answer, Ask};
-use ferro_node::{BlockCall, Call, CallId, GroupRole, Node, Reply};
+use ferro_node::{CallId, GroupRole, Node, Reply};
+use ferro_wire::Moment;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use self::channel::{Channel, RECORDS};
+use self::channel::{Channel, Kind, RECORDS};
 use self::routers::{ROUTERS, Routers, role_of};
-use self::sabotage::{BUILDER, Sabotage, make_block};
+use self::sabotage::{BUILDER, Sabotage, confirm, make_block};
+use self::shown::Shown;
+use self::tower::Tower;
 use super::Script;
-use crate::network::KEEP_BLOCKS;
+use crate::Scenario;
 use crate::stage::{Stage, holds};
 
 /// How many channels are being bumped at any time.
@@ -37,6 +45,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub(super) struct Group {
     routers: Routers,
     sabotage: Sabotage,
+    tower: Option<Tower>,
+    shown: Shown,
+    stepped_at: Moment,
     busy: Vec<usize>,
     /// The channels that got one rescue, and no other call.
     rescues: Vec<usize>,
@@ -48,6 +59,8 @@ pub(super) struct Group {
 enum Act {
     #[default]
     Storm,
+    /// The tower's last cheats and conflicts have been confirmed at this time.
+    Triggered(Duration),
     /// Every channel is listed, and the last ladder is saved.
     LastCalls,
     Done,
@@ -55,23 +68,36 @@ enum Act {
 
 impl Script for Group {
     fn prepare(&mut self, stage: &mut Stage) {
-        self.busy = (0..BUSY_CHANNELS).map(|_| self.open_channel(stage, NO_DEADLINE)).collect();
+        if stage.plan.scenario == Scenario::Tower {
+            self.tower = Some(Tower::new(stage, &mut self.routers));
+        }
+        self.busy = (0..BUSY_CHANNELS).map(|_| self.open_busy_channel(stage)).collect();
     }
 
     fn step(&mut self, stage: &mut Stage) {
+        let since = std::mem::replace(&mut self.stepped_at, stage.network.world.now());
+        self.shown.observe(stage, &self.sabotage, since);
         self.sabotage.step(stage, &mut self.routers);
         let (now, is_stormy) = (stage.elapsed(), stage.elapsed() < stage.duration());
+        if let Some(tower) = self.tower.as_mut().filter(|_| is_stormy) {
+            tower.step(stage, &mut self.routers);
+        }
         match self.act {
             Act::Storm if is_stormy && now >= self.next_call => {
                 self.next_call = now + Duration::from_millis(stage.rng.random_range(0..120));
                 self.make_call(stage);
             }
             Act::Storm if is_stormy || !self.routers.is_idle() => {}
-            Act::Storm if is_at_rest(stage) => {
+            Act::Storm if let Some(tower) = self.tower.as_mut().filter(|_| is_at_rest(stage)) => {
+                tower.trigger_all(stage, &self.routers);
+                self.act = Act::Triggered(now);
+            }
+            Act::Triggered(at) if now < at + Duration::from_secs(1) => {}
+            Act::Storm | Act::Triggered(_) if is_at_rest(stage) => {
                 self.make_last_calls(stage);
                 self.act = Act::LastCalls;
             }
-            Act::Storm if now >= stage.duration() + PATIENCE => {
+            Act::Storm | Act::Triggered(_) if now >= stage.duration() + PATIENCE => {
                 let members = Vec::from_iter(
                     members(stage).map(|node| (node.group(), node.saved_stats().parked)),
                 );
@@ -99,28 +125,43 @@ impl Script for Group {
         if !report.broken().is_empty() {
             stage.violations.push(format!("the group did not answer as one node would\n{report}"));
         }
+        self.shown.judge(stage, &self.routers);
         self.count(stage);
         if stage.violations.is_empty() {
             stage.wait(Duration::from_secs(1));
             self.check_members_agree(stage);
             self.check_rescues_arrived(stage);
+            if self.tower.is_some() {
+                aftermath::check_offers(stage, &self.routers);
+            }
             self.check_sole_survivor(stage);
             self.check_records_end(stage);
+        }
+        if self.tower.is_some() && stage.violations.is_empty() {
+            if stage.plan.seed.is_multiple_of(7) {
+                aftermath::check_many_firings(stage, &mut self.routers);
+            }
+            aftermath::check_last_arming(stage, &mut self.routers);
         }
     }
 }
 
 impl Group {
     fn open_channel(&mut self, stage: &mut Stage, deadline_height: u32) -> usize {
-        self.routers.channels.push(Channel::new([stage.coin(), stage.coin()], deadline_height));
-        self.routers.channels.len() - 1
+        self.routers.open_channel(Channel::of_bumps([stage.coin(), stage.coin()], deadline_height))
+    }
+
+    /// A deadline that is near has each member climb by itself.
+    fn open_busy_channel(&mut self, stage: &mut Stage) -> usize {
+        let is_near = self.tower.is_some() && stage.rng.random();
+        self.open_channel(stage, if is_near { builder_height(stage) + 5 } else { NO_DEADLINE })
     }
 
     fn make_call(&mut self, stage: &mut Stage) {
         let (place, roll) =
             (stage.rng.random_range(0..BUSY_CHANNELS), stage.rng.random_range(0..100));
         if self.routers.channels[self.busy[place]].sent == RECORDS {
-            self.busy[place] = self.open_channel(stage, NO_DEADLINE);
+            self.busy[place] = self.open_busy_channel(stage);
         }
         let (mut channel, sent) = (self.busy[place], self.routers.channels[self.busy[place]].sent);
         let recent = (sent.saturating_sub(3)..sent).choose(&mut stage.rng);
@@ -184,7 +225,7 @@ impl Group {
     fn check_members_agree(&self, stage: &mut Stage) {
         for (number, channel) in self.routers.channels.iter().enumerate() {
             let listings = Vec::from_iter(members(stage).map(|node| channel.listed_by(node)));
-            if listings.iter().any(|listing| *listing != listings[0]) {
+            if listings.iter().any(|listing| listing.is_none() || *listing != listings[0]) {
                 stage
                     .violations
                     .push(format!("the members differ on channel {number}: {listings:?}"));
@@ -207,7 +248,7 @@ impl Group {
         let promised = Vec::from_iter(promised.filter(|channel| self.rescues.contains(channel)));
         let is_lost = |stage: &Stage, number: &usize| {
             let channel = &self.routers.channels[*number];
-            members(stage).any(|node| channel.listed_by(node) != [0])
+            members(stage).any(|node| channel.listed_by(node) != Some(vec![0]))
                 || !builder_holds(stage, channel, 0)
         };
         stage.wait_until(PATIENCE, |stage| !promised.iter().any(|channel| is_lost(stage, channel)));
@@ -241,14 +282,15 @@ impl Group {
     fn check_records_end(&self, stage: &mut Stage) {
         stage.network.members().for_each(|member| stage.network.start(member));
         let has_ended = |stage: &Stage| {
-            let channels = || self.routers.channels.iter();
-            let is_empty = |node| channels().all(|channel| channel.listed_by(node).is_empty());
+            let channels =
+                || self.routers.channels.iter().filter(|it| !matches!(it.kind, Kind::Watches));
+            let is_empty = |node| channels().all(|it| it.listed_by(node) == Some(Vec::new()));
             is_at_rest(stage) && members(stage).all(is_empty)
         };
-        for _ in 0..8 * KEEP_BLOCKS {
-            let block = BlockCall::Generate { payout: Payout::faucet(), txs: None, submit: true };
-            stage.call(BUILDER, Call::Block(block));
-            stage.wait(Duration::from_millis(500));
+        let keep_blocks = stage.plan.scenario.keep_blocks();
+        for _ in 0..8 * keep_blocks {
+            confirm(stage, None);
+            stage.wait(Duration::from_secs(2) / keep_blocks);
             if has_ended(stage) {
                 return;
             }
@@ -259,6 +301,10 @@ impl Group {
 
 fn members(stage: &Stage) -> impl Iterator<Item = &Node> {
     stage.network.members().filter_map(|member| stage.network.world.host(member).node())
+}
+
+fn builder_height(stage: &Stage) -> u32 {
+    stage.network.world.host(BUILDER).node().map_or(0, |node| node.chain().tip().height)
 }
 
 /// Every member runs and is ready, has applied the same log, and has nothing parked.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ferro_check::gateway::history::Entry;
 use ferro_check::gateway::shared::{Answer, Ask, Exchange, Server};
 use ferro_node::{
-    BatchId, Call, CallId, GroupRole, LadderVerdict, Node, Reply, Routing, SavedReply,
+    AbandonError, BatchId, Call, CallId, GroupRole, LadderVerdict, Node, Reply, Routing, SavedReply,
 };
 use ferro_wire::Moment;
 use rand::seq::IteratorRandom;
@@ -28,9 +28,13 @@ pub(super) struct Routers {
     pub(super) committed: [u64; ROUTERS],
     /// Routers, each with a member that it cannot reach.
     pub(super) cuts: BTreeSet<(usize, usize)>,
+    /// What each sends before this moment arrives only then, as when TCP sends it again.
+    pub(super) held_until: [Moment; ROUTERS],
     pub(super) history: Vec<Entry>,
     /// The channels of submissions that got no verdict, with the members that parked each, and when.
     pub(super) parked: Vec<(usize, Vec<(usize, Moment)>)>,
+    /// When a request to park last reached a member, by the channel, the record and the member.
+    pub(super) asked_to_park: BTreeMap<(usize, u8, usize), Moment>,
     jobs: BTreeMap<u64, Job>,
     jobs_begun: u64,
     tries: BTreeMap<CallId, Try>,
@@ -62,7 +66,7 @@ struct Try {
 
 impl Job {
     fn is_change(&self) -> bool {
-        matches!(self.ask, Ask::Submit(_) | Ask::Abandon(_))
+        self.ask.effects() != (0, 0)
     }
 
     fn may_have_landed(&self) -> bool {
@@ -75,8 +79,38 @@ impl Routers {
         self.jobs.is_empty()
     }
 
+    /// The calls on a channel that have had no answer yet.
+    pub(super) fn open_calls(&self, channel: usize) -> impl Iterator<Item = Ask> {
+        self.jobs.values().filter(move |job| job.channel == channel).map(|job| job.ask)
+    }
+
+    /// And those that have.
+    pub(super) fn exchanges(&self, channel: usize) -> impl Iterator<Item = &Exchange> {
+        self.history.iter().filter_map(move |entry| match entry {
+            Entry::Exchange(exchange) if exchange.channel as usize == channel => Some(exchange),
+            _ => None,
+        })
+    }
+
+    pub(super) fn open_channel(&mut self, channel: Channel) -> usize {
+        self.channels.push(channel);
+        self.channels.len() - 1
+    }
+
+    /// Makes one call after the storm, and runs the world until it has its answer.
+    pub(super) fn call(&mut self, stage: &mut Stage, channel: usize, ask: Ask) -> Answer {
+        self.begin(0, channel, ask, stage.network.world.now());
+        while !self.is_idle() {
+            self.step(stage);
+            for (host, id, reply) in stage.step() {
+                self.handle_reply(stage, host, id, &reply);
+            }
+        }
+        self.exchanges(channel).last().expect("it has been answered").calls[0].1.clone()
+    }
+
     pub(super) fn begin(&mut self, router: usize, channel: usize, ask: Ask, now: Moment) {
-        if let Ask::Submit(record) = ask {
+        if let Ask::Submit(record) | Ask::Keep(record) = ask {
             self.channels[channel].sent = self.channels[channel].sent.max(record + 1);
         }
         self.jobs_begun += 1;
@@ -175,7 +209,12 @@ impl Routers {
             None => call,
         };
         job.tries_under_way += 1;
-        self.tries.insert(stage.call(member, call), attempt);
+        let arrives_at = self.held_until[job.router].max(stage.network.world.now());
+        if let (Ask::Submit(record), true) = (job.ask, attempt.is_parked) {
+            let last = self.asked_to_park.entry((job.channel, record, member)).or_default();
+            *last = arrives_at.max(*last);
+        }
+        self.tries.insert(stage.call_later(arrives_at, member, call), attempt);
     }
 
     pub(super) fn handle_reply(
@@ -204,13 +243,17 @@ impl Routers {
                 self.tries.insert(stage.call(member, call), attempt);
                 return;
             }
-            Reply::Done => Answer::Found(channel.listed_by(node)),
+            Reply::Done => match channel.listed_by(node) {
+                Some(records) => Answer::Found(records),
+                None => return,
+            },
             Reply::PackageStatus(None) => Answer::NotFound,
             Reply::PackageStatus(Some(status)) => channel
                 .record_of(&status.txids)
                 .map_or(Answer::Unsure, |record| Answer::Found(vec![record])),
             Reply::Saved(SavedReply::Judged(Ok(_)))
             | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict: Ok(_), .. })))
+            | Reply::Saved(SavedReply::Watching(Ok(_)))
             | Reply::Saved(SavedReply::Abandoned(Ok(()))) => Answer::Done,
             Reply::Saved(SavedReply::Behind(_)) => Answer::Committed,
             Reply::Saved(SavedReply::Judged(Err(refusal)))
@@ -236,6 +279,7 @@ impl Routers {
             | Reply::NotReady(_)
             | Reply::Incomplete(_)
             | Reply::LeftOut(_)
+            | Reply::Saved(SavedReply::Abandoned(Err(AbandonError::Storage(_))))
             | Reply::Saved(SavedReply::StorageFailed(_)) => return,
             Reply::Saved(SavedReply::Parked)
             | Reply::Saved(SavedReply::Undecided)

@@ -4,18 +4,19 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use ferro_chain::{ChainView, Script as Payout};
+use ferro_chain::{ChainView, Script as Payout, Tx};
 use ferro_node::{BlockCall, Call, GroupRole, Loss};
 use ferro_wire::Moment;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::routers::{ROUTERS, Routers, role_of};
+use crate::Scenario;
 use crate::engine::Storage;
 use crate::scenario::faults::Repair;
 use crate::stage::Stage;
 
-/// The builder that makes every block. Those of the storm are empty, so that no channel is settled.
+/// The builder that makes every block. Those of the storm have no saved transaction, so that no record is settled.
 pub(super) const BUILDER: usize = 0;
 
 /// How long a parked record takes to reach a sound disk, and one that has just been mended.
@@ -27,6 +28,10 @@ pub(super) struct Sabotage {
     next_fault: Duration,
     repairs: Vec<(Duration, Repair)>,
     routers_mended_at: Duration,
+    /// When each member's reads and links are sound again.
+    sound_at: BTreeMap<usize, Duration>,
+    /// When each member's disk was last emptied or rolled back.
+    pub(super) spoilt_at: BTreeMap<usize, Moment>,
     /// An earlier copy of each member's disk.
     copies: BTreeMap<usize, Storage>,
     /// The last member whose disk was spoilt, and what had been committed by then.
@@ -48,6 +53,11 @@ impl Sabotage {
         if now >= self.routers_mended_at || !is_stormy {
             routers.cuts.clear();
         }
+        for (member, _) in self.sound_at.extract_if(.., |_, at| *at <= now || !is_stormy) {
+            let host = stage.network.world.host_mut(member);
+            host.group_byte_time = Duration::ZERO;
+            host.storage.saved.fail_reads(0);
+        }
         let due = self.repairs.extract_if(.., |(at, _)| *at <= now || !is_stormy);
         due.for_each(|(_, repair)| repair.carry_out(stage));
     }
@@ -66,7 +76,8 @@ impl Sabotage {
         let member = leader.filter(|_| stage.rng.random()).or(any).expect("a group has members");
         let (lasts, draw) = (span(stage, 1..2_500), stage.rng.random_range(0..1_000));
         let (now, ends_at) = (stage.network.world.now(), stage.elapsed() + lasts);
-        let kind = stage.rng.random_range(0..14);
+        let kinds = if stage.plan.scenario == Scenario::Tower { 20 } else { 14 };
+        let (kind, calm_at) = (stage.rng.random_range(0..kinds), stage.start + stage.duration());
         let host = stage.network.world.host_mut(member);
         match kind {
             0 | 1 => self.kill(stage, member, lasts),
@@ -99,7 +110,16 @@ impl Sabotage {
                 self.spoil_disk(stage, member);
             }
             12 => reorganize(stage),
-            _ => make_block(stage),
+            13 => make_block(stage),
+            14 | 15 => {
+                host.storage.saved.fail_reads([1, 1, 2, 5, u64::MAX][draw % 5]);
+                self.sound_at.insert(member, ends_at);
+            }
+            16 => {
+                host.group_byte_time = Duration::from_micros(1 + draw as u64 / 20);
+                self.sound_at.insert(member, ends_at + lasts);
+            }
+            _ => routers.held_until[draw % ROUTERS] = calm_at.min(now + lasts),
         }
         if draw % 4 == 0 {
             self.copies = stage
@@ -138,6 +158,7 @@ impl Sabotage {
             stage.network.members().filter_map(status).map(|status| status.committed).max();
         self.victim = Some((member, committed.unwrap_or(0)));
         self.bad_disks += 1;
+        self.spoilt_at.insert(member, stage.network.world.now());
         self.lapses.push((member, Moment::START..stage.network.world.horizon()));
         let old = self.copies.get(&member).filter(|_| stage.rng.random()).map(Storage::image);
         if stage.rng.random() {
@@ -157,8 +178,12 @@ impl Sabotage {
 }
 
 pub(super) fn make_block(stage: &mut Stage) {
-    let block =
-        BlockCall::Generate { payout: Payout::faucet(), txs: Some(Vec::new()), submit: true };
+    confirm(stage, Some(Vec::new()));
+}
+
+/// Has the builder make a block of `txs`, or else of its pool.
+pub(super) fn confirm(stage: &mut Stage, txs: Option<Vec<Tx>>) {
+    let block = BlockCall::Generate { payout: Payout::faucet(), txs, submit: true };
     stage.call(BUILDER, Call::Block(block));
 }
 
