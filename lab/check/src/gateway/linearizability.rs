@@ -14,7 +14,7 @@ use todc_utils::linearizability::WGLChecker;
 use todc_utils::linearizability::history::{Action, History};
 
 use super::history::Entry;
-use super::one_disk::{Claim, Effect, OneDisk, Records, Step};
+use super::one_disk::{Claim, Doubt, Effect, OneDisk, Records, Step};
 use super::shared::{Answer, Ask, Exchange, Server};
 use super::{Promise, Report};
 
@@ -109,7 +109,8 @@ fn search(calls: &[Call<'_>], until_us: u64) -> Verdict {
     let mut actions = Vec::new();
     for (client, step) in steps.into_iter().enumerate() {
         let Call { exchange, answer, .. } = calls[step.number];
-        let over_us = if answer.is_doubtful() { NEVER } else { exchange.answered_us };
+        // The model keeps a call in doubt from its sending on. To leave it open would multiply the search.
+        let over_us = if answer.is_doubtful() { exchange.sent_us } else { exchange.answered_us };
         actions.push(((exchange.sent_us, false), client, Action::Call(step.clone())));
         actions.push(((over_us, true), client, Action::Response(step)));
     }
@@ -133,7 +134,7 @@ fn effect(call: &Call<'_>, calls: &[Call<'_>]) -> Effect {
     } else if call.answer.is_effective() {
         Effect::Change { saves, ends }
     } else if call.answer.is_doubtful() && saves != 0 {
-        Effect::Doubt { saves, ends, may_end: 0 }
+        Effect::Doubt(Doubt { saves, ends, ..Doubt::default() })
     } else if call.answer.is_doubtful() {
         let earlier =
             calls.iter().filter(|other| other.exchange.sent_us <= call.exchange.answered_us);
@@ -143,7 +144,11 @@ fn effect(call: &Call<'_>, calls: &[Call<'_>]) -> Effect {
         );
         // Any record may have fired by the time that `abandonarmed` arrives.
         let spared = if call.ask == Ask::Disarm { known } else { submitted(later) };
-        Effect::Doubt { saves, ends: ends & known & !spared, may_end: ends & known }
+        Effect::Doubt(Doubt {
+            ends: ends & known & !spared,
+            may_end: ends & known,
+            ..Doubt::default()
+        })
     } else {
         Effect::None
     }

@@ -4,7 +4,7 @@
 //! still possible. A clear answer rules some out, and is wrong if it rules out all.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::marker::PhantomData;
 
 use todc_utils::specifications::Specification;
@@ -12,15 +12,16 @@ use todc_utils::specifications::Specification;
 /// A set of a channel's records: bit `n` is record `n`.
 pub(super) type Records = u64;
 
+/// The live records, and the calls in doubt that have taken effect.
+type World = (Records, BTreeSet<usize>);
+
 pub(super) struct OneDisk<'a>(PhantomData<&'a ()>);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct State {
-    possible: BTreeSet<Records>,
-    /// The calls in doubt that can no longer take effect.
-    void: BTreeSet<usize>,
-    /// For each call in doubt, the records that it can no longer end.
-    spared: BTreeMap<usize, Records>,
+    possible: BTreeSet<World>,
+    /// The calls in doubt that have been sent, and that nothing has overtaken for good.
+    doubts: BTreeMap<usize, Doubt>,
     /// The calls of batches whose turn has come.
     due: BTreeSet<usize>,
 }
@@ -47,16 +48,18 @@ pub(super) struct Step<'a> {
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Effect {
     None,
-    Change {
-        saves: Records,
-        ends: Records,
-    },
-    /// It is dropped, or is a change. It may also have seen any of `may_end`, and so ended them.
-    Doubt {
-        saves: Records,
-        ends: Records,
-        may_end: Records,
-    },
+    Change { saves: Records, ends: Records },
+    Doubt(Doubt),
+}
+
+/// A change that may be made at any time from now on. It may also have seen any of `may_end`, and so end them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Doubt {
+    pub saves: Records,
+    pub ends: Records,
+    pub may_end: Records,
+    /// It is void while it would end one of these.
+    pub spares: Records,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,36 +89,71 @@ impl<'a> Specification for OneDisk<'a> {
     type Operation = Step<'a>;
 
     fn init() -> State {
-        State { possible: [0].into(), ..State::default() }
+        State { possible: [World::default()].into(), ..State::default() }
     }
 
     fn apply(step: &Step<'a>, state: &State) -> (bool, State) {
-        step.fuel.set(step.fuel.get().saturating_sub(1));
+        step.fuel.set(step.fuel.get().saturating_sub(state.possible.len() as u64));
         if step.fuel.get() == 0 || (step.has_predecessor && !state.due.contains(&step.number)) {
             return (false, State::default());
         }
-        let (mut void, mut due) = (state.void.clone(), state.due.clone());
-        due.remove(&step.number);
-        due.extend(step.successor);
-        void.extend(&step.voids);
-        let mut spared = state.spared.clone();
-        if let Effect::Change { saves, .. } = step.effect {
-            step.outlasts.iter().for_each(|call| *spared.entry(*call).or_default() |= saves);
+        let mut state = state.clone();
+        state.due.remove(&step.number);
+        state.due.extend(step.successor);
+        state.possible.retain(|(records, _)| step.claim.fits(*records));
+        match step.effect {
+            Effect::None => {}
+            Effect::Doubt(doubt) => _ = state.doubts.insert(step.number, doubt),
+            Effect::Change { saves, ends } => {
+                state.doubts.retain(|number, doubt| {
+                    doubt.spares |= if step.outlasts.contains(number) { saves } else { 0 };
+                    !step.voids.contains(number)
+                });
+                for (records, mut landed) in std::mem::take(&mut state.possible) {
+                    landed.retain(|number| state.doubts.contains_key(number));
+                    state.allow((records & !ends | saves, landed));
+                }
+            }
         }
-        let kept = spared.get(&step.number).copied().unwrap_or(0);
-        let met = state.possible.iter().copied().filter(|records| step.claim.fits(*records));
-        let possible: BTreeSet<_> = match step.effect {
-            Effect::Change { saves, ends } => met.map(|records| records & !ends | saves).collect(),
-            Effect::Doubt { saves, ends, may_end } if !void.contains(&step.number) => met
-                .flat_map(|records| {
-                    let ended = subsets(records & may_end);
-                    let after = ended.map(move |ended| records & !ends & !ended | saves);
-                    after.filter(move |after| records & kept & !after == 0).chain([records])
-                })
-                .collect(),
-            Effect::None | Effect::Doubt { .. } => met.collect(),
-        };
-        (!possible.is_empty(), State { possible, void, spared, due })
+        state.let_doubts_land();
+        (!state.possible.is_empty(), state)
+    }
+}
+
+impl State {
+    /// Adds all that the calls in doubt can make of it before the next step.
+    fn let_doubts_land(&mut self) {
+        let mut open = VecDeque::from_iter(self.possible.iter().cloned());
+        while let Some((records, landed)) = open.pop_front() {
+            let doubts = self.doubts.iter().filter(|(number, _)| !landed.contains(number));
+            let worlds = doubts.flat_map(|(number, doubt)| {
+                doubt.outcomes(records).map(|after| (after, &landed | &[*number].into()))
+            });
+            for world in Vec::from_iter(worlds) {
+                open.extend(self.allow(world.clone()).then_some(world));
+            }
+        }
+    }
+
+    /// Returns whether it is new. Of two with the same records, the one that has used fewer calls allows more.
+    fn allow(&mut self, world: World) -> bool {
+        let from = self.possible.range((world.0, BTreeSet::new())..);
+        let alike = from.take_while(|known| known.0 == world.0);
+        if alike.clone().any(|known| known.1.is_subset(&world.1)) {
+            return false;
+        }
+        for worse in Vec::from_iter(alike.filter(|known| world.1.is_subset(&known.1)).cloned()) {
+            self.possible.remove(&worse);
+        }
+        self.possible.insert(world)
+    }
+}
+
+impl Doubt {
+    fn outcomes(self, records: Records) -> impl Iterator<Item = Records> {
+        let Self { saves, ends, may_end, spares } = self;
+        let all = subsets(records & may_end).map(move |ended| records & !ends & !ended | saves);
+        all.filter(move |after| records & spares & !after == 0)
     }
 }
 

@@ -114,3 +114,21 @@ fn a_gateway_tells_of_each_acknowledged_record_and_its_block_or_says_missed() {
     assert_eq!(broken(&[first(), missed(15), told(1, "confirmed", 60)]), [Promise::Events]);
     assert_eq!(broken(&[first(), bump(), told(1, "confirmed", 40)]), [Promise::Events]);
 }
+
+#[test]
+fn a_call_in_doubt_ends_no_record_that_was_acknowledged_after_its_reply() {
+    for (late, later) in [(Submit(1), Submit(0)), (Abandon(None), Keep(0)), (Disarm, Keep(0))] {
+        let history = |last| in_turn(&[(later, Done), (late, InDoubt), (later, Done), last]);
+        assert!(fits(&history(listed(&[0]))));
+        assert!(!fits(&history((Status(Some(0)), NotFound))));
+    }
+}
+
+#[test]
+fn a_call_in_doubt_takes_effect_at_most_once_however_many_there_are() {
+    let mut calls = Vec::from_iter((0..8).map(|record| (Keep(record), InDoubt)));
+    calls.extend([(Disarm, InDoubt), listed(&[3, 4]), listed(&[4, 5])]);
+    assert!(fits(&in_turn(&calls)));
+    calls.push(listed(&[3, 4, 5]));
+    assert!(!fits(&in_turn(&calls)));
+}

@@ -160,7 +160,9 @@ impl Group {
     fn make_call(&mut self, stage: &mut Stage) {
         let (place, roll) =
             (stage.rng.random_range(0..BUSY_CHANNELS), stage.rng.random_range(0..100));
-        if self.routers.channels[self.busy[place]].sent == RECORDS {
+        if self.routers.channels[self.busy[place]].sent == RECORDS
+            || self.tower.is_some() && tower::is_worn_out(&self.routers, self.busy[place])
+        {
             self.busy[place] = self.open_busy_channel(stage);
         }
         let (mut channel, sent) = (self.busy[place], self.routers.channels[self.busy[place]].sent);

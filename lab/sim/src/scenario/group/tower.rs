@@ -57,8 +57,7 @@ impl Tower {
         self.next_call = stage.elapsed() + Duration::from_millis(stage.rng.random_range(0..100));
         let place = stage.rng.random_range(0..self.busy.len());
         let number = self.busy[place];
-        let doubts = routers.exchanges(number).filter(|it| it.calls[0].1.is_doubtful()).count();
-        if doubts >= MOST_OPEN || stage.rng.random_bool(0.04) {
+        if is_worn_out(routers, number) || stage.rng.random_bool(0.04) {
             self.busy[place] = match routers.channels[number].kind {
                 Kind::Watches => self.spare_watches.pop().unwrap_or(number),
                 Kind::Justices => routers.open_channel(justices(stage)),
@@ -115,6 +114,10 @@ impl Tower {
             _ => Ask::List,
         }
     }
+}
+
+pub(super) fn is_worn_out(routers: &Routers, channel: usize) -> bool {
+    routers.exchanges(channel).filter(|it| it.calls[0].1.is_doubtful()).count() >= MOST_OPEN
 }
 
 fn justices(stage: &mut Stage) -> Channel {
