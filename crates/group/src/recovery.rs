@@ -67,14 +67,18 @@ impl Recovery {
     /// Goes by the latest answers. If that ends the recovery, it returns the term to take.
     pub fn review(&mut self, sessions: &Sessions, now: Moment) -> Option<u64> {
         // One that has gone silent may since have answered another run of this member.
-        let counts = |other: &&Other| self.has_recovered() || other.report_at(now).is_some();
+        let is_heard = |other: &&Other| other.report_at(now).and(other.answer).is_some();
+        let has_majority = sessions.others.iter().filter(is_heard).count() >= sessions.majority();
+        let counts = |other: &&Other| is_heard(other) || self.has_recovered() && !has_majority;
         let answers = || sessions.others.iter().filter(counts).filter_map(|other| other.answer);
         let (count, (term, last)) = (answers().count(), best_of(answers()));
         #[cfg(test)]
         let (count, term, last) = crate::tests::Plant::spoil_answers(count, term, last);
         match &mut self.floor {
             // The floor may have been an entry that was never committed, and that nobody has any more.
-            Some(floor) if count == sessions.others.len() => *floor = last.min(*floor),
+            Some(floor) if has_majority || count == sessions.others.len() => {
+                *floor = last.min(*floor)
+            }
             None if count >= sessions.majority() => {
                 self.floor = Some(last);
                 return Some(term);

@@ -24,6 +24,8 @@ impl Member {
                         from,
                         RaftMessage { from: raft_id(from), to: raft_id(self.me), ..*message },
                     );
+                } else if message.term == self.term() {
+                    self.note_alive(from);
                 }
             }
             Message::Piece(piece) => self.handle_piece(from, piece),
@@ -67,6 +69,9 @@ impl Member {
         if changes.has_restarted {
             self.end_refills_with(from);
         }
+        if changes.has_new_challenge && hello.has_recovered && hello.report.term == self.term() {
+            self.note_alive(from);
+        }
         if changes.is_new_challenge {
             self.discard_counts();
         } else if changes.has_new_challenge && self.leads() {
@@ -78,6 +83,17 @@ impl Member {
         }
         if hello.has_recovered {
             self.lend_entries(from, hello.report);
+        }
+    }
+
+    /// After any member's start, new numbers take some round trips to spread, and Raft hears nothing meanwhile.
+    /// That is no silence. It only keeps Raft's timers from running out, on which no commit or read relies.
+    fn note_alive(&mut self, from: NodeId) {
+        let (raft, id) = (&mut self.raft.raft, raft_id(from));
+        if raft.leader_id == id {
+            raft.election_elapsed = 0;
+        } else if let Some(progress) = raft.mut_prs().get_mut(id) {
+            progress.recent_active = true;
         }
     }
 

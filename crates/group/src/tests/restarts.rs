@@ -66,3 +66,36 @@ fn a_member_leaves_nothing_to_a_restarted_one_that_cannot_act() {
         assert_eq!(world.member(behind).restraint(), Restraint::None, "{fitness:?}");
     }
 }
+
+#[test]
+fn a_distant_follower_s_return_does_not_depose_the_leader() {
+    for seed in 0..20 {
+        let (mut world, at) = working(3, seed);
+        let pairs = (0..3).flat_map(|from| (0..3).map(move |to| (from, to)));
+        world.delays.extend(pairs.map(|pair| (pair, SECOND / 9)));
+        world.kill(at[2]);
+        world.run_for(2 * SECOND + SECOND / 50 * seed as u32);
+        let term = world.member(at[0]).status().term;
+        world.start(at[2]);
+        world.run_for(3 * SECOND);
+        let status = world.member(at[0]).status();
+        assert_eq!((status.term, world.judge()), (term, Some(at[0])), "seed {seed}");
+    }
+}
+
+#[test]
+fn four_of_five_elect_a_leader_although_the_longest_log_has_died_again() {
+    for seed in 0..10 {
+        let (mut world, at) = working(5, seed);
+        world.isolate(at[0]);
+        world.call();
+        world.run_for(SECOND / 4);
+        at.iter().for_each(|at| world.kill(*at));
+        world.cuts.clear();
+        at.iter().for_each(|at| world.start(*at));
+        world.run_for(SECOND / 10);
+        world.kill(at[0]);
+        assert!(world.commits_within(3 * SECOND), "seed {seed}");
+        world.heal_and_check();
+    }
+}
