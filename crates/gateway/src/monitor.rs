@@ -17,6 +17,9 @@ const PERIOD: Duration = Duration::from_millis(50);
 /// The same for a new leader, or when a call is waiting for news.
 const SHORT_PERIOD: Duration = Duration::from_millis(10);
 
+/// How often one follower is asked to lead before the next is. A new leader heeds none for five seconds.
+const CLAIMS_EACH: usize = 8;
+
 pub async fn run(gateway: Arc<Gateway>, member: usize) {
     let group = &gateway.group;
     loop {
@@ -85,16 +88,26 @@ pub async fn claim_lead(gateway: Arc<Gateway>) {
         let (_, followers) = view.unreached_leader()?;
         (2 * followers.len() > view.size()).then_some(followers)
     };
-    // They take turns, since another gateway may not reach the one that was asked last.
-    for turn in 0.. {
+    let (mut led_in, mut claims) = (vec![0; group.count()], 0);
+    for turn in 1u64.. {
         let was_unreached = group.view(followers).is_some();
         // The followers of a leader that has died stop naming it within this time.
         sleep(group.silence()).await;
+        if let Some(leader) = group.view(|view| view.leader) {
+            (led_in[leader.member], claims) = (turn, 0);
+        }
         if let Some(followers) = group.view(followers).filter(|_| was_unreached) {
-            let client = group.client(followers[turn % followers.len()]);
+            let client = group.client(claimant(followers, &led_in, claims));
+            claims += 1;
             _ = client.with_timeout(group.silence()).call::<()>("claimlead", ()).await;
         }
     }
+}
+
+/// Whom to ask after so many `claims`. One that has led may have lost that because another gateway cannot reach it.
+fn claimant(mut followers: Vec<usize>, led_in: &[u64], claims: usize) -> usize {
+    followers.sort_by_key(|member| led_in[*member]);
+    followers[claims / CLAIMS_EACH % followers.len()]
 }
 
 /// Logs what to add for as long as the nodes are no group, and again whenever that changes.
@@ -104,5 +117,16 @@ pub async fn log_advice(gateway: Arc<Gateway>) {
         group.until(|view| group.advice(view) != told).await;
         told = group.view(|view| group.advice(view));
         told.iter().for_each(|advice| tracing::error!("{advice}"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_first_asks_the_follower_that_has_led_least_lately() {
+        let asked = [0, 5, CLAIMS_EACH].map(|claims| claimant(vec![1, 2], &[9, 7, 0], claims));
+        assert_eq!(asked, [2, 2, 1]);
     }
 }

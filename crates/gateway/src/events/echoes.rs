@@ -58,7 +58,10 @@ impl Echoes {
             return false;
         }
         let story = self.stories.entry(key).or_default();
-        let lacks_block = story.back().is_some_and(|last| last.is_settling && last.past & bit == 0);
+        // One that has joined since may still lack that block. If it has it, a repeat is all that it can tell.
+        let knowing =
+            |last: &Entry| if event["event"] == "saved" { last.past } else { last.tellers };
+        let lacks_block = story.back().is_some_and(|it| it.is_settling && knowing(it) & bit == 0);
         if lacks_block && VOIDED_BY_BLOCK.iter().any(|name| event["event"] == *name) {
             return false;
         }
@@ -142,6 +145,15 @@ mod tests {
         assert!(echoes.note(2, &event("out"), now));
         assert!(echoes.note(0, &event("in"), now + ECHO_TIME * 2));
         assert_eq!(echoes.stories.len(), 1);
+    }
+
+    #[test]
+    fn a_node_that_joins_without_the_block_does_not_reopen_a_confirmed_package() {
+        let (mut echoes, now) = (Echoes::default(), Instant::now());
+        assert!(echoes.note(0, &event("confirmed"), now));
+        echoes.join(2);
+        let news = ["displaced", "revived", "waiting"].map(|it| echoes.note(2, &event(it), now));
+        assert_eq!(news, [false, true, true]);
     }
 
     #[test]
