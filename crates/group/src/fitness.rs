@@ -14,7 +14,7 @@ pub struct Fitness {
     pub is_ready: bool,
     /// It hears from the network outside the group.
     pub hears_outside: bool,
-    /// No backlog of records waits to be offered to its pool, so that can be read.
+    /// No backlog of records waits to be offered to its pool, and its disk gives them, so both can be read.
     pub has_offered: bool,
     /// Its tip's work.
     pub work: u64,

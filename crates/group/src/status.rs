@@ -133,7 +133,10 @@ impl fmt::Display for GroupTrouble {
                 "no read is sure, because member {id} is silent and has not handed in its own records: start it, or an empty node with its key"
             ),
             Self::HandingIn(id) => {
-                write!(f, "no read is sure until member {id} has handed in its own records")
+                write!(
+                    f,
+                    "no read is sure until member {id} has handed in its own records. If it has lost some, its own status says so"
+                )
             }
             Self::Stranger(id) => write!(
                 f,

@@ -9,6 +9,7 @@ use ferro_chain::Txid;
 use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
+use super::catalog::Entry;
 use super::record::Premise;
 use super::watch::{WatchChange, after_some_effect};
 use super::{Context, Request, Saved, Sequence};
@@ -112,12 +113,24 @@ impl Saved {
         let Self { disarming, watcher, calls, reconciler, .. } = self;
         for id in std::mem::take(&mut disarming.due) {
             let call = disarming.calls.get_mut(&id).expect("a call that is due awaits no reply");
-            if call.is_of_channel && matches!(call.stage, Stage::Rows) {
-                // What has fired goes on.
-                let has_record =
-                    |txid| reconciler.records.catalog.find(Subject::Tx(txid)).next().is_some();
-                call.txids = watcher.take_disarmed(id);
-                call.txids.retain(|(txid, _)| !has_record(*txid));
+            let is_first = matches!(call.stage, Stage::Rows);
+            if call.is_of_channel {
+                call.txids.append(&mut watcher.take_disarmed(id));
+                // What has fired goes on, and so does what has been armed again.
+                let goes_on = |txid| {
+                    let records = &reconciler.records;
+                    records.named(txid, Entry::is_wanted).next().is_some()
+                        || !is_first && watcher.may_hold(txid, &records.store)
+                };
+                let mut next = Vec::new();
+                while (is_first || next.len() < TOMBSTONES_AT_ONCE)
+                    && let Some(row) = call.txids.pop()
+                {
+                    next.extend((!goes_on(row.0)).then_some(row));
+                }
+                call.txids.append(&mut next);
+            }
+            if call.is_of_channel && (is_first || call.txids.is_empty()) {
                 call.stage = Stage::Members;
                 calls.await_members(id, after, cx);
                 continue;

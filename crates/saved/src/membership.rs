@@ -56,6 +56,11 @@ impl Saved {
         self.reconciler.records.catalog.stats().unjudged == 0
     }
 
+    /// Whether the disk has failed to give a record since this was last asked.
+    pub fn take_failed_read(&mut self) -> bool {
+        self.reconciler.records.store.has_failed_read.take()
+    }
+
     /// Whether it has records from before it joined that the other members may lack.
     pub fn has_unlogged(&self) -> bool {
         self.reconciler.records.catalog.has_records_from_before() || self.watcher.own_count() > 0

@@ -64,6 +64,11 @@ impl Member {
         self.set_roster(roster.with_unlogged(seat, has_unlogged));
     }
 
+    /// What any run of this member last [said](Self::set_unlogged) of that, as far as is known. At first it is true.
+    pub fn has_unlogged(&self) -> bool {
+        self.log().header.roster.has_unlogged(self.sessions.seat)
+    }
+
     /// A member that the group was resumed without, and that has yet to say whether it has more commits.
     pub fn left_out(&self) -> Option<LeftOut> {
         let (log, mut others) = (self.log(), self.sessions.others.iter());

@@ -6,6 +6,7 @@ mod links;
 mod log;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use ferro_group::{Applied, Event, Fitness, LogLimits, Member, StoredLog};
 use ferro_relay::Outbox;
@@ -17,6 +18,9 @@ use rand::Rng;
 use self::barriers::Barriers;
 use self::links::MemberLinks;
 use crate::{CallId, Output, StorageError};
+
+/// After a failed read, a member leaves the lead to any sound one for this long.
+const DISTRUST: Duration = Duration::from_secs(10);
 
 /// A node's group.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +41,9 @@ pub(crate) struct Group {
     is_applying_failing: bool,
     /// Whether all its records have been offered since it last caught up. A later backlog is every member's.
     has_offered: bool,
+    distrusted_until: Moment,
+    /// Whether the log has had all of this member's own records, and so has whatever its store has lost.
+    has_handed_in: bool,
     /// What an incomplete store had applied when it caught up.
     whole_at: Option<u64>,
 }
@@ -60,6 +67,8 @@ impl Group {
             is_log_failing: false,
             is_applying_failing: false,
             has_offered: false,
+            distrusted_until: now,
+            has_handed_in: false,
             whole_at: None,
         })
     }
@@ -76,9 +85,14 @@ impl Group {
         if let Some(fitness) = fitness {
             self.has_offered =
                 self.member.is_caught_up() && (self.has_offered || fitness.has_offered);
-            self.member.set_fitness(Fitness { has_offered: self.has_offered, ..fitness });
+            let has_offered = self.has_offered && self.distrusted_until <= now;
+            self.member.set_fitness(Fitness { has_offered, ..fitness });
             self.links.handle_timeout(is_active, &mut self.member, outbox, now);
         }
+    }
+
+    pub(crate) fn handle_failed_read(&mut self, now: Moment) {
+        self.distrusted_until = now + DISTRUST;
     }
 
     pub(crate) fn poll_timeout(&self, may_feed: bool) -> Moment {
@@ -171,6 +185,7 @@ impl Group {
     /// A member whose store was incomplete has started from nothing, so it is whole once it has caught up.
     pub(crate) fn has_completed(&mut self, saved: &Saved) -> bool {
         saved.incomplete().is_some()
+            && self.has_handed_in
             && self.member.is_caught_up()
             && *self.whole_at.get_or_insert(saved.applied().index) <= saved.applied_on_disk()
     }
@@ -183,7 +198,9 @@ impl Group {
         outputs: &mut VecDeque<Output>,
         now: Moment,
     ) {
-        self.member.set_unlogged(saved.has_unlogged());
+        self.has_handed_in |= !self.member.has_unlogged();
+        let has_lost_own = saved.incomplete().is_some() && !self.has_handed_in;
+        self.member.set_unlogged(saved.has_unlogged() || has_lost_own);
         while let Some(output) = self.member.poll_output() {
             match output {
                 ferro_group::Output::Send(to, message) => self.links.send(to, message, outbox),

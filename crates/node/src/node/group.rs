@@ -47,6 +47,9 @@ impl Node {
         let fitness = is_due.then(|| self.fitness());
         let work = self.tip_work();
         if let Some(group) = &mut self.group {
+            if self.saved.take_failed_read() {
+                group.handle_failed_read(now);
+            }
             group.member.set_work(work);
             group.tick(fitness, self.peers.is_active(), &mut self.outbox, now);
         }

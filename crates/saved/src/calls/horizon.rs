@@ -60,7 +60,7 @@ pub(super) enum Lateness {
     Ended,
     /// A later call has saved the same record, and this one would change what that has left.
     Repeated,
-    /// It would end the record of a later call.
+    /// It would end the record of a later call, or bid against it.
     WouldEndLater,
 }
 
@@ -81,6 +81,9 @@ impl Lateness {
                 (moves_deadline || ends_later || !survey.ends.is_empty()).then_some(Self::Repeated)
             }
             None if survey.ended_by.is_some() => Some(Self::Ended),
+            _ if survey.contests_later && record.fuse.is_none() && !record.is_remainder => {
+                Some(Self::WouldEndLater)
+            }
             _ => ends_later.then_some(Self::WouldEndLater),
         })
     }

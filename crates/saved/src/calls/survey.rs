@@ -28,6 +28,8 @@ pub(super) struct Survey {
     pub ends: Vec<RecordSlot>,
     /// The later ones that it would end if it came after them.
     pub spares: Vec<RecordSlot>,
+    /// Whether it double-spends one of a later call that it would not end.
+    pub contests_later: bool,
     /// Whether it falls short of the logged rung of an earlier one that is open.
     pub pays_too_little: bool,
     /// A later one that ends it, its later copy if that has ended, or the abandoned one whose remainder it is.
@@ -159,6 +161,14 @@ impl Survey {
                 }
             }
         }
+        self.contests_later = later.iter().any(|(_, slot)| {
+            let entry = &catalog[*slot];
+            let is_of_a_call = entry.is_wanted() && !entry.was_armed && !entry.is_remainder;
+            is_of_a_call
+                && entry.submitter == record.submitter
+                && double_spenders.contains(slot)
+                && !self.spares.contains(slot)
+        });
         self.ends.sort_unstable();
         self.ends.dedup();
         Ok(())

@@ -7,6 +7,7 @@
 //! A group's member has only background writes, since its log holds what clients wait for. Each write takes
 //! all that is due, and the index of the last entry that was applied. So the disk always shows one moment.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -53,6 +54,8 @@ pub(crate) struct Store {
     begun: VecDeque<Moment>,
     /// When the last write failed, if it did.
     failed_unix_s: Option<u32>,
+    /// Whether a read has failed since this was last taken.
+    pub has_failed_read: Cell<bool>,
     /// The last entry of a group's log that has been applied, and the last whose effects are on the disk.
     applied: u64,
     applied_on_disk: u64,
@@ -86,6 +89,7 @@ impl Store {
             next_write: WriteId(0),
             begun: VecDeque::new(),
             failed_unix_s: None,
+            has_failed_read: Cell::new(false),
             applied: 0,
             applied_on_disk: 0,
             applied_era: 0,
@@ -147,7 +151,7 @@ impl Store {
     pub fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
         match self.unwritten(key) {
             Some(bytes) => Ok(Some(bytes.to_vec())),
-            None => self.reader.get(key),
+            None => self.reader.get(key).inspect_err(|_| self.has_failed_read.set(true)),
         }
     }
 

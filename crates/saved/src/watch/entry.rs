@@ -161,8 +161,10 @@ impl Entry {
             {
                 scan.events.push(ended(armed, *ending));
             }
-            let abandoned =
-                row.item.armed().filter(|_| endings.get(&row.serial) == Some(&Ending::Abandoned));
+            // A refill does not say why a row has gone. If it has fired, the log has its record.
+            let is_abandoned =
+                self.span.0 < self.span.1 || endings.get(&row.serial) == Some(&Ending::Abandoned);
+            let abandoned = row.item.armed().filter(|_| is_abandoned);
             removals.abandoned.extend(abandoned.map(|armed| (armed.txids.clone(), row.stamp)));
             table.remove(slot, &row, store);
             scan.forget(row.serial);

@@ -92,6 +92,8 @@ pub(super) struct Watcher {
     waking: Waking,
     unapplied: Unapplied,
     adoption: Adoption,
+    /// Rows that have fired, and that an `abandonarmed` is about to remove.
+    leaving: Vec<Slot>,
     seed: u64,
 }
 
@@ -108,6 +110,7 @@ impl Watcher {
             removals,
             changes,
             adoption: Adoption::default(),
+            leaving: Vec::new(),
             unapplied: Unapplied::default(),
             seed,
             waking: Waking::new(settings.keep_blocks),
@@ -195,6 +198,10 @@ impl Watcher {
     }
 
     pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
+        if let Some(row::Item::Tombstone(row::Removal::Channel(funding))) = change.next_item() {
+            let rows = self.table.channel(*funding, Slot(0));
+            self.leaving.extend(rows.filter(|slot| self.table.fired.contains(*slot)));
+        }
         self.changes.push(Some(id), change, routing);
     }
 
@@ -425,6 +432,11 @@ impl Watcher {
             };
             if let Some(ended) = self.waking.poll_ended(may_end, parts, cx) {
                 self.changes.push(None, ended, None);
+            }
+        }
+        for slot in std::mem::take(&mut self.leaving) {
+            if let Some(row) = self.scan.row(slot, &reconciler.records.store) {
+                calls.log_firings(row.item.subjects(), reconciler, cx);
             }
         }
         self.adoption.run_slice((&mut self.table, &mut self.scan), &mut reconciler.records, cx);

@@ -43,3 +43,15 @@ fn a_failed_read_during_a_repeat_leaves_a_member_no_second_copy() {
     assert!(matches!(reply, SavedReply::Abandoned(Ok(()))), "{reply:?}");
     assert_eq!(MEMBERS.map(|host| group.state(host, &tx)), [None; 3]);
 }
+
+#[test]
+fn a_leader_that_cannot_read_its_records_hands_over() {
+    let (mut group, tx) = (Group::new(18), spend(Utxo::genesis(1), 1_000));
+    assert!(group.submit(&tx));
+    group.mine(vec![tx.clone()]);
+    group.run_ms(1_000);
+    group.rig.hosts[group.roles()[0]].saved.reader().fail_reads(u64::MAX);
+    assert!(!group.submit(&tx));
+    group.run_ms(1_000);
+    assert!(group.submit(&tx));
+}

@@ -29,3 +29,21 @@ fn a_group_adopts_a_record_that_is_buried_by_its_leader_s_settings_alone() {
     assert_eq!(group.rig.node(old).saved_stats().parked, 0);
     assert!(matches!(group.call(empty[0], Call::ReadBarrier), Reply::Done));
 }
+
+#[test]
+fn a_loss_from_before_the_group_lasts_until_it_is_accepted() {
+    let mut group = Group { rig: Rig::new(network(1, MEMBERS.len(), 1_000_000, true), 17) };
+    group.rig.delay = Duration::from_millis(1);
+    group.rig.hosts[MEMBERS[0]].saved.reader().set_loss(Some(ferro_node::Loss::Missing));
+    for host in MEMBERS {
+        group.rig.stop(host);
+        group.rig.hosts[host].settings.group.members = MEMBERS.map(contact).into();
+        group.rig.start(host);
+    }
+    for is_sure in [false, true] {
+        group.run_ms(15_000);
+        let replies = MEMBERS.map(|host| group.call(host, Call::ReadBarrier));
+        assert_eq!(replies.map(|reply| matches!(reply, Reply::Done)), [is_sure; 3]);
+        group.call(MEMBERS[0], Call::MarkComplete);
+    }
+}

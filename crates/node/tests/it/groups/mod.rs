@@ -2,7 +2,9 @@
 
 mod climbing;
 mod failed_reads;
+mod firings;
 mod forming;
+mod late_calls;
 mod resuming;
 mod returns;
 mod slow_links;

@@ -16,7 +16,7 @@ use crate::calls::Calls;
 use crate::calls::apply::{Added, add, offer_added};
 use crate::calls::effects::Save;
 use crate::calls::relations::Handle;
-use crate::catalog::RecordSlot;
+use crate::catalog::{RecordSlot, State};
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
@@ -147,8 +147,10 @@ fn save_one(
     if let Some(old) = kept.filter(|old| catalog[*old].is_wanted())
         && let Some(mut climb) = reconciler.ladders.get(old)
     {
-        // It may have climbed since the leader judged its repeat.
-        climb.import(record_state.progress);
+        // It may have climbed since the leader judged its repeat, or have confirmed on a lower rung.
+        if !matches!(catalog[old].state, State::Confirmed { .. }) {
+            climb.import(record_state.progress);
+        }
         (record_state.progress, record_state.logged_rung) =
             (climb.progress, record_state.logged_rung.max(catalog[old].logged_rung));
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
+use ferro_pool::blockers::Subject;
 use ferro_wire::{Moment, NodeId};
 
 use super::entry::LogEntry;
@@ -52,7 +53,7 @@ pub(super) struct Proposal {
 }
 
 /// What has become of a call that the leader has judged.
-enum Outcome {
+pub(super) enum Outcome {
     Proposed(u64, Reply),
     /// It must be judged again after some proposal.
     Blocked,
@@ -161,7 +162,7 @@ impl Calls {
         if call.position.is_parked() && is_for_the_log {
             return Err(Reply::NotLeader.into());
         }
-        let mut draft = match paired {
+        let draft = match paired {
             Paired { request: Request::Import(import), .. } => {
                 self.adopt(*import, call.is_adoption, reconciler, cx)?
             }
@@ -170,18 +171,37 @@ impl Calls {
                 PendingRecord::of(paired, &horizon, reconciler, cx)?
             }
         };
+        let record = &draft.body.record;
+        let coins = || record.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
+        let is_for_now = record.fuse.is_none() && !call.position.is_parked();
+        if is_for_now && self.log_firings(coins(), reconciler, cx) {
+            return Ok(Outcome::Blocked);
+        }
+        self.propose_draft(draft, None, Some(call), reconciler, cx)
+    }
+
+    /// Proposes the draft of a `call`, or of a record that this leader has `parked` itself.
+    pub(super) fn propose_draft(
+        &mut self,
+        mut draft: PendingRecord,
+        parked: Option<Serial>,
+        call: Option<&Waiting>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<Outcome, Stop> {
+        let is_parked = call.is_some_and(|call| call.position.is_parked());
         let touched = draft.relations.ends.iter().chain(&draft.relations.repeats);
         // A remainder and an ending of its record must not pass each other on the way to the log.
         let wholes = reconciler.records.catalog.wholes_of(&draft.body.record);
         let wholes = wholes.map(|(_, whole)| whole.serial).filter(|serial| serial.is_logged());
-        let changing = Vec::from_iter(touched.map(|old| old.serial).chain(wholes));
-        if !call.position.is_parked()
+        let changing = Vec::from_iter(touched.map(|old| old.serial).chain(wholes).chain(parked));
+        if !is_parked
             && changing.iter().any(|serial| reconciler.log_requests.changing.contains(serial))
         {
             return Ok(Outcome::Blocked);
         }
         let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
-        if !call.is_free {
+        if call.is_some_and(|call| !call.is_free) {
             self.quota.check(
                 (&size, &draft),
                 &self.writing,
@@ -189,7 +209,7 @@ impl Calls {
                 cx.tip_height(),
             )?;
         }
-        if call.position.is_parked() {
+        if is_parked {
             self.park_call(draft, reconciler, cx)?;
             return Err(Reply::Parked.into());
         }

@@ -7,10 +7,12 @@
 //! | [`leading`] | Judges calls and notes, and holds their replies. |
 //! | [`applying`] | Changes the records as a committed entry says. |
 //! | [`parking`] | Keeps records beside the log while there is no leader, and has the next one adopt them. |
+//! | [`firings`] | Logs what the leader has fired, ahead of the calls that bear on it. |
 //! | [`refilling`] | Gives a member that the log has left behind all the records. |
 
 mod applying;
 mod entry;
+mod firings;
 mod leading;
 mod parking;
 mod refilling;

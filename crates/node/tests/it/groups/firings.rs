@@ -1,0 +1,94 @@
+//! Calls that meet a record which has fired, and which the log has yet to adopt.
+
+use ferro_chain::genesis_outpoint;
+use ferro_node::WatchChange;
+
+use super::*;
+
+#[test]
+fn abandonarmed_leaves_a_record_that_has_just_fired() {
+    let (mut group, mut firsts) = (Group::new(13), Vec::new());
+    group.rig.group_delay = None;
+    for coin in 0..6 {
+        let cheat = spend(Utxo::genesis(coin), 500);
+        let coins = [Utxo::of(&cheat, 0), Utxo::genesis(100 + coin)];
+        let rung = |rung: u32| TxBuilder::new(coins.clone()).fee_sat(1_000 << rung).build();
+        let ladder = Some((Vec::from_iter((0..4).map(rung)), 50));
+        group.arm(Arming { txs: Vec::new(), ladder, funding: Some(genesis_outpoint(coin)) });
+        group.mine(vec![cheat]);
+        assert_eq!(group.state(group.roles()[0], &rung(0)), Some(PackageState::Pooled));
+        group.call_leader(Call::Watch(WatchChange::disarm_channel(genesis_outpoint(coin))));
+        firsts.push(rung(0));
+    }
+    let [leader, follower, _] = group.roles();
+    group.rig.kill(leader, 0);
+    group.run_ms(3_000);
+    let states = Vec::from_iter(firsts.iter().map(|tx| group.state(follower, tx)));
+    assert_eq!(states, [Some(PackageState::Pooled); 6]);
+}
+
+#[test]
+fn a_bump_ends_a_record_that_has_just_fired() {
+    let (mut group, mut firsts) = (Group::new(14), Vec::new());
+    group.rig.group_delay = None;
+    for coin in 0..6 {
+        let coins = [Utxo::genesis(coin), Utxo::genesis(100 + coin)];
+        let claim = TxBuilder::new(coins.clone()).fee_sat(1_000).build();
+        group.arm(Arming { txs: vec![claim.clone()], ladder: None, funding: None });
+        group.run_ms(20);
+        assert_eq!(group.state(group.roles()[0], &claim), Some(PackageState::Pooled));
+        assert!(group.submit(&spend(coins[0].clone(), 3_000)));
+        firsts.push(claim);
+    }
+    group.run_ms(3_000);
+    assert!(firsts.iter().all(|claim| group.state(group.roles()[0], claim).is_none()));
+}
+
+fn justice_of(cheat: &Tx) -> (Tx, Arming) {
+    let justice = spend(Utxo::of(cheat, 0), 5_000);
+    (
+        justice.clone(),
+        Arming { txs: vec![justice], ladder: None, funding: Some(genesis_outpoint(1)) },
+    )
+}
+
+fn disarming() -> Call {
+    Call::Watch(WatchChange::disarm_channel(genesis_outpoint(1)))
+}
+
+#[test]
+fn abandonarmed_that_waits_for_a_member_does_not_end_a_later_arming() {
+    let (mut group, cheat) = (Group::new(19), spend(Utxo::genesis(1), 500));
+    let ((justice, arming), [leader, _, slow]) = (justice_of(&cheat), group.roles());
+    group.arm(arming.clone());
+    group.rig.hosts[slow].saved.delay = Duration::from_secs(1);
+    group.rig.call(leader, disarming());
+    group.run_ms(100);
+    group.arm(arming);
+    group.run_ms(3_000);
+    assert_eq!(group.state(leader, &justice), Some(PackageState::Armed));
+}
+
+#[test]
+fn a_member_that_is_refilled_hands_in_no_firing_of_a_disarmed_record() {
+    let (mut group, cheat) = (Group::new(20), spend(Utxo::genesis(1), 500));
+    for host in MEMBERS {
+        let limits = &mut group.rig.hosts[host].settings.group.limits;
+        (limits.compaction_entries, limits.absent_bytes) = (1, 0);
+        group.rig.stop(host);
+        group.rig.start(host);
+    }
+    group.run_ms(5_000);
+    let ((justice, arming), [leader, other, away]) = (justice_of(&cheat), group.roles());
+    group.arm(arming.clone());
+    group.call_leader(Call::Abandon(justice.txid()));
+    group.arm(arming);
+    group.run_ms(500);
+    [leader, other].into_iter().for_each(|host| group.rig.cut(away, host));
+    group.call_leader(disarming());
+    group.mine(vec![cheat]);
+    group.run_ms(3_000);
+    group.rig.cuts.clear();
+    group.run_ms(3_000);
+    assert_eq!(MEMBERS.map(|host| group.state(host, &justice)), [None; 3]);
+}

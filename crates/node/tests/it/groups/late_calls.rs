@@ -1,0 +1,40 @@
+//! Calls that arrive late, and leaders that are late for a block.
+
+use ferro_node::{EventKind, Routing};
+
+use super::*;
+
+#[test]
+fn a_late_call_is_void_if_a_later_one_spends_its_coin_with_another_fee_coin() {
+    let with_fee_coin = |coin, fee_sat| {
+        TxBuilder::new([Utxo::genesis(0), Utxo::genesis(coin)]).fee_sat(fee_sat).build()
+    };
+    let rungs = Vec::from_iter((0..8).map(|rung| with_fee_coin(1, 1_000 << rung)));
+    for (late, is_parked) in [(ladder(&rungs, 99), false), (package(&rungs[7]), true)] {
+        let (mut group, later) = (Group::new(15), with_fee_coin(2, 5_000));
+        let after = group.rig.node(group.roles()[0]).committed();
+        assert!(group.submit(&later));
+        let reply = group.call_leader(Call::Routed(Routing { after, is_parked }, late.into()));
+        assert!(matches!(reply, SavedReply::Void { has_ended: false, .. }), "{reply:?}");
+        group.run_ms(1_000);
+        assert_eq!(group.shown(&[later]), Some(0));
+    }
+}
+
+#[test]
+fn a_repeat_at_a_leader_that_lacks_the_block_confirms_no_other_rung() {
+    let (mut group, rungs) = (Group::new(16), rungs_on(&Utxo::genesis(1)));
+    group.call_leader(ladder(&rungs, 99));
+    group.run_ms(3_000);
+    group.mine(Vec::new());
+    group.run_ms(3_000);
+    assert_eq!(group.shown(&rungs), Some(1));
+    let [leader, follower, _] = group.roles();
+    group.rig.hosts[leader].hears_blocks = false;
+    group.mine(vec![rungs[0].clone()]);
+    group.call_leader(ladder(&rungs, 99));
+    group.run_ms(500);
+    let events = &group.rig.hosts[follower].events;
+    assert!(events.iter().any(|event| matches!(event.kind, EventKind::Confirmed { .. })));
+    assert!(!events.iter().any(|event| matches!(event.kind, EventKind::Revived)), "{events:?}");
+}
