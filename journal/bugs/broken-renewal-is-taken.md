@@ -19,7 +19,7 @@
 
 ## Fix
 
-`crates/rpc/src/tls/vetting.rs` has rustls verify the chain, with the file's highest certificate as the root. A chain is valid only while all its certificates are. A renewal that drops the old intermediate is refused too. A start takes any of these, and reports it.
+`crates/rpc/src/tls/vetting.rs` has rustls verify the chain, with the file's highest certificate as the root. A certificate is valid only while its signer's is. A renewal that drops the old intermediate is refused too. A start takes any of these, and reports it.
 
 A server does not know its clients' authorities. So if the file holds the server's certificate alone, its purpose and dates are checked and its signature cannot be.
 

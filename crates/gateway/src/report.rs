@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use ferro_rpc::info::{MemberState, MemberStatus, Status};
+use ferro_rpc::info::{MemberInfo, MemberState, MemberStatus, Status};
 use ferro_rpc::tls::Certificate;
 use futures_util::future::join_all;
 use prometheus::{Gauge, GaugeVec, Opts, Registry, TextEncoder};
@@ -156,12 +156,14 @@ fn failure(gateway: &Gateway, view: &View) -> Option<String> {
             group.excuse("the group has no leader: rescues are sent, but nothing is committed"),
         );
     };
-    let linked = view
-        .leaders_group()
-        .map(|group| group.members.iter().filter(|member| member.linked).count());
-    if let Some(linked) = linked.filter(|linked| *linked < group.copies) {
+    let takes_copies = |member: &&MemberInfo| {
+        let own = view.place_of(&member.id).and_then(|at| view.all[at].group()?.trouble.as_ref());
+        member.linked && own.is_none_or(|trouble| trouble.reason != "group-disk-failing")
+    };
+    let disks = view.leaders_group().map(|group| group.members.iter().filter(takes_copies).count());
+    if let Some(disks) = disks.filter(|disks| *disks < group.copies) {
         return Some(format!(
-            "{linked} members are up, and a package needs {} copies",
+            "{disks} members are up and can write, and a package needs {} copies",
             group.copies
         ));
     }

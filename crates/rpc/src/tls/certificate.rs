@@ -10,8 +10,9 @@ use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::{Error, ServerConfig};
 
 use super::pem::{Claims, PemFile};
+use super::provider;
 use super::renewal::{self, Renewable, Renewed};
-use super::{provider, vetting};
+use super::vetting::Chain;
 
 /// The `[tls]` section of a server's file.
 #[derive(Clone, Debug, Deserialize)]
@@ -102,10 +103,12 @@ impl Renewable for Identity {
                     .error(format!("the key must be RSA, P-256, P-384 or Ed25519 ({error})")),
             })?;
         // A start takes one that clients refuse: a node must look after its packages even if none can call.
-        if let Some(objection) = old.and_then(|old| vetting::objection(&chain, &old.chain)) {
+        if let Some(objection) =
+            old.and_then(|old| Chain::of(&chain)?.objection(&Chain::of(&old.chain)?))
+        {
             return Err(files[0].error(objection));
         }
-        let flaw = vetting::flaw(&chain, &[]);
+        let flaw = Chain::of(&chain).and_then(|chain| chain.flaw());
         Ok(Self { acceptor: Arc::new(config).into(), claims, chain, flaw })
     }
 }

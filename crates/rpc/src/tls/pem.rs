@@ -90,14 +90,30 @@ impl Claims {
         })
     }
 
-    /// Those of the first certificate, which is valid only while all the others are.
+    /// Those of the first certificate, which is valid only while its signer's is. Clients may need none above that.
     pub fn of_chain(chain: &[CertificateDer<'_>]) -> Option<Self> {
-        chain[1..].iter().try_fold(Self::of(&chain[0])?, |mut first, other| {
-            let (own, other) = (&mut first.validity, Self::of(other)?.validity);
-            own.not_before = own.not_before.max(other.not_before);
-            own.not_after = own.not_after.min(other.not_after);
-            Some(first)
-        })
+        let mut all = chain.iter().map(Self::of).collect::<Option<Vec<_>>>()?;
+        let mut first = all.remove(0);
+        let signer =
+            first.signer_among(&all).map(|at| &all[at]).filter(|signer| !signer.is_self_signed());
+        if let Some(Validity { not_before, not_after }) =
+            signer.map(|signer| signer.validity.clone())
+        {
+            first.validity.not_before = first.validity.not_before.max(not_before);
+            first.validity.not_after = first.validity.not_after.min(not_after);
+        }
+        Some(first)
+    }
+
+    pub fn is_self_signed(&self) -> bool {
+        self.issuer == self.subject
+    }
+
+    /// The place of the best copy of its signer's certificate.
+    pub fn signer_among(&self, others: &[Self]) -> Option<usize> {
+        let copies = (0..others.len())
+            .filter(|at| others[*at].subject == self.issuer && !self.is_self_signed());
+        copies.max_by_key(|at| (others[*at].lapse().is_none(), others[*at].validity.not_after))
     }
 
     /// Why clients refuse it at present, if its dates are the reason.

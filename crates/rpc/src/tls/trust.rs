@@ -22,8 +22,9 @@ use tokio_rustls::rustls::{
 
 use super::certificate::CertificateFiles;
 use super::pem::{Claims, PemFile};
+use super::provider;
 use super::renewal::{Renewable, Renewed};
-use super::{provider, vetting};
+use super::vetting::Chain;
 
 static ALGORITHMS: LazyLock<WebPkiSupportedAlgorithms> =
     LazyLock::new(|| provider().signature_verification_algorithms);
@@ -144,7 +145,7 @@ impl fmt::Debug for Trust {
 impl Own {
     /// Why the server has `shown` another certificate.
     fn mismatch(&self, shown: &[CertificateDer<'_>]) -> Error {
-        let objection = || vetting::objection(self.chain.as_ref()?, shown);
+        let objection = || Chain::of(self.chain.as_ref()?)?.objection(&Chain::of(shown)?);
         self.fault.as_ref().map(ToString::to_string).or_else(objection).map_or(NOT_ITS_OWN, |why| {
             Error::General(format!("the server keeps its old certificate, since the new one is wrong: {why}. Mend that, or add --ca"))
         })
@@ -190,6 +191,11 @@ impl Renewable for Authorities {
             .then_some(all)
             .ok_or_else(|| files[0].error("a certificate in it is damaged"))
     }
+}
+
+/// The authorities that the system trusts.
+pub(super) fn system_roots() -> &'static RootCertStore {
+    &SYSTEM.roots
 }
 
 /// Whether the server may only have yet to read the file that the client has.

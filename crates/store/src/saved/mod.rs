@@ -122,15 +122,22 @@ impl SavedStore {
         files.find(|file| file.as_ref().map_or(true, is_of_store)).transpose()
     }
 
-    fn start(opened: Opened, on_loss: impl Fn(Vec<u64>) + Send + 'static) -> Result<Self, Failure> {
+    fn start(
+        mut opened: Opened,
+        on_loss: impl Fn(Vec<u64>) + Send + 'static,
+    ) -> Result<Self, Failure> {
         let (reader, kept) = match &opened {
             Opened::Sound(log) => (log.reader().clone(), Spares::read(log.directory())?),
             Opened::InPlace(reader, dir) => (reader.clone(), Spares::read(&**dir)?),
         };
         let spares = kept.records();
+        let mut reserve = Reserve::default();
+        if let Opened::Sound(log) = &mut opened {
+            try_disk(log, &mut reserve);
+        }
         let (queue, writes) = mpsc::channel();
         let writer = thread::Builder::new().name("saved".into()).spawn(move || match opened {
-            Opened::Sound(log) => run_writer(log, kept, &writes, on_loss),
+            Opened::Sound(log) => run_writer((log, reserve), kept, &writes, on_loss),
             Opened::InPlace(reader, dir) => refuse_writes(&reader, &*dir, kept, &writes),
         })?;
         Ok(Self { reader, spares, queue: Some(queue), writer: Some(writer) })
@@ -220,15 +227,14 @@ impl Drop for SavedStore {
 
 /// Takes turns between a group of writes and a step of cleaning, so that neither starves.
 fn run_writer(
-    mut log: Log,
+    (mut log, mut reserve): (Log, Reserve),
     mut spares: Spares,
     writes: &Receiver<Write>,
     on_loss: impl Fn(Vec<u64>),
 ) {
     let mut clean_from = Instant::now();
-    let (mut written_bytes, mut reserve) = (0, Reserve::default());
+    let mut written_bytes = 0;
     let mut sync_note_at: Option<Instant> = None;
-    try_disk(&mut log, &mut reserve);
     loop {
         reserve.pin(spares.pinned_bytes());
         if sync_note_at.take_if(|at| *at <= Instant::now()).is_some() {
@@ -273,8 +279,13 @@ fn run_writer(
 
 /// Learns whether the disk takes writes. Wallets that choose nodes by their health would never ask for one.
 fn try_disk(log: &mut Log, reserve: &mut Reserve) {
-    let write = |log: &mut Log| log.write_note().map_err(Failure::Io);
-    let written = if reserve.is_short() { reserve.keep(log, write) } else { write(log) };
+    let has_failed = log.reader().is_unwritable();
+    let write = |log: &mut Log| {
+        let written =
+            log.write_note().and_then(|()| if has_failed { log.sync_note() } else { Ok(()) });
+        written.map_err(Failure::Io)
+    };
+    let written = if reserve.may_be_short(log) { reserve.keep(log, write) } else { write(log) };
     log.reader().set_unwritable(written.is_err());
 }
 

@@ -38,6 +38,12 @@ impl Reserve {
         self.is_short
     }
 
+    /// Whether the next record may find no room, unless an earlier run has left a reserve.
+    pub fn may_be_short(&self, log: &Log) -> bool {
+        self.is_short
+            || log.directory().free_bytes().is_ok_and(|bytes| bytes < self.wanted_bytes(log))
+    }
+
     pub fn note_climb(&mut self) {
         self.guards_names = true;
     }
@@ -106,7 +112,7 @@ impl Reserve {
 
     /// Takes as much as the disk has, and fails if that is too little.
     fn fill(&mut self, log: &Log) -> Result<(), Failure> {
-        let wanted_bytes = bytes_for(log) + self.bytes_for_names(log);
+        let wanted_bytes = self.wanted_bytes(log);
         if self.held_bytes > 2 * wanted_bytes {
             // With room to spare it starts anew, since a file that is cut is no longer empty.
             let has_room =
@@ -124,6 +130,10 @@ impl Reserve {
         }
         self.guards_names = true;
         Ok(())
+    }
+
+    fn wanted_bytes(&self, log: &Log) -> u64 {
+        bytes_for(log) + self.bytes_for_names(log)
     }
 
     fn bytes_for_names(&self, log: &Log) -> u64 {
