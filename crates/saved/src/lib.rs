@@ -25,7 +25,7 @@
 //! | `schedule` | The background work, a slice at a time. |
 //! | `calls` | Submitting, abandoning and importing. |
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
-//! | `membership`, `divergence`, `watching` | What a group's log tells its member, and what is asked of the watcher. |
+//! | `membership`, `divergence`, `watching`, `misfirings` | What a group's log tells its member, and what is asked of the watcher. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
@@ -54,6 +54,7 @@ mod log;
 mod log_requests;
 mod loss;
 mod membership;
+mod misfirings;
 mod offer;
 mod output;
 mod outside;
@@ -121,6 +122,7 @@ pub use ladder::vetting::BadLadder;
 pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
+use misfirings::Misfirings;
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};
 pub use record::Submitter;
@@ -153,6 +155,7 @@ pub struct Saved {
     held_events: HeldEvents,
     watcher: Watcher,
     disarming: Disarming,
+    misfirings: Misfirings,
 }
 
 impl Saved {
@@ -199,6 +202,7 @@ impl Saved {
             held_events,
             watcher,
             disarming,
+            misfirings: Misfirings::default(),
         })
     }
 
@@ -206,10 +210,13 @@ impl Saved {
     pub fn handle_request(
         &mut self,
         id: CallId,
-        request: Request,
+        mut request: Request,
         sequence: Sequence,
         cx: &mut Context<'_>,
     ) {
+        if let Request::Import(import) = &mut request {
+            self.predate(import, cx.clock);
+        }
         match request {
             Request::Abandon(txid) if self.may_be_armed(txid) => self.disarm(id, txid, sequence),
             _ => self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx),
@@ -318,6 +325,7 @@ impl Saved {
             self.calls.handle_timeout(&mut self.reconciler, cx);
         }
         self.advance_disarming(cx);
+        self.end_misfirings(cx);
         self.watcher.handle_timeout(&mut self.calls, &mut self.reconciler, cx);
         self.reconciler.records.store.start_background_writes(cx.clock.now);
         self.schedule.run_slice(&mut self.reconciler, cx);
@@ -335,6 +343,7 @@ impl Saved {
         let writes_at = writes_at.min(self.held_events.poll_timeout());
         let writes_at =
             writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
+        let writes_at = writes_at.min(self.misfirings.poll_timeout());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
             &self.reconciler,
             is_ready,
@@ -363,8 +372,9 @@ impl Saved {
         self.watcher.drain_events(store).map(Output::Event).for_each(&mut push);
         std::iter::from_fn(|| self.calls.poll_reply())
             .chain(self.watcher.drain_replies())
-            .filter_map(|reply| self.disarming.pass_on(reply))
+            .filter_map(|reply| self.misfirings.pass_on(self.disarming.pass_on(reply)?))
             .for_each(|(id, reply)| push(Output::Reply(id, reply)));
+        self.misfirings.drain_replies().for_each(|(id, reply)| push(Output::Reply(id, reply)));
     }
 
     /// The next thing that gossip or delivery is to do.

@@ -63,6 +63,8 @@ pub(super) struct Record {
     pub(super) after: Option<u64>,
     /// If its entry was [lost](super::divergence), the last one of the log that came before it. Otherwise 0.
     pub(super) lost_after: u64,
+    /// Whether a lone node has it from a backup. In a group such a record has no `after`.
+    pub(super) is_imported: bool,
     pub(super) submitter: Submitter,
     pub(super) terms: Terms,
     /// What was submitted, in the order given, apart from a ladder's children.
@@ -129,8 +131,6 @@ pub(crate) struct Fired {
     /// Other witnesses for those, from earlier armings.
     pub twins: Vec<Tx>,
     pub fuse: Fuse,
-    /// The parents that were missing when it was armed.
-    pub awaited: Vec<Txid>,
     /// That of the change which armed it.
     pub index: u64,
 }
@@ -145,6 +145,12 @@ pub(super) struct Fuse {
     /// A ladder's deadline is this many blocks after the start.
     pub(super) blocks: u32,
     pub(super) start: CountStart,
+    /// The index of the call that armed it, or 0 if its row was imported or an earlier release has fired it.
+    pub(super) call_index: u64,
+    /// The channel that its arming named.
+    pub(super) funding: Option<OutPoint>,
+    /// The parents that were missing when it was armed.
+    pub(super) awaited: Box<[Txid]>,
 }
 
 /// What the deadline of an armed ladder is counted from. It is chosen once, when the ladder first fires.
@@ -158,6 +164,11 @@ pub(super) struct CountStart {
 }
 
 impl Fuse {
+    /// What a channel's fired records are indexed under. It is no real coin, since they do not spend the funding.
+    pub(super) fn channel(funding: OutPoint) -> Subject {
+        Subject::Coin(OutPoint::new(funding.txid, !funding.vout))
+    }
+
     /// The deadline, if the first of its parents confirms at `height`, and delays among its members keep it out
     /// of the blocks up to `delayed_height`.
     pub(super) fn counted_from(&self, height: u32, delayed_height: u32) -> u32 {
@@ -189,6 +200,10 @@ impl Timestamp {
     pub(super) fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
+
+    pub(super) fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
 }
 
 impl RecordKind {
@@ -217,6 +232,7 @@ impl Record {
             seen: None,
             after: None,
             lost_after: 0,
+            is_imported: false,
             submitter: Submitter::Wallet,
             terms,
             members,
@@ -395,12 +411,13 @@ impl Record {
         }
     }
 
-    /// What it is indexed under: every txid in it, and every coin that it spends.
+    /// What it is indexed under: every txid in it, every coin that it spends, and its channel if it was armed.
     pub(super) fn subjects(&self) -> impl Iterator<Item = Subject> {
         let txids = self.all_txs().map(Tx::txid).chain(self.abandoned_txid());
         let premise = self.premise.as_ref().map(|premise| premise.coin);
         let coins = self.all_txs().flat_map(Tx::outpoints).chain(premise);
-        txids.map(Subject::Tx).chain(coins.map(Subject::Coin))
+        let channel = self.fuse.as_ref().and_then(|fuse| fuse.funding).map(Fuse::channel);
+        txids.map(Subject::Tx).chain(coins.map(Subject::Coin)).chain(channel)
     }
 
     /// The fee of one of its transactions, unless a coin of that is spent in the chain or unknown.

@@ -15,7 +15,8 @@ use super::shared::SharedView;
 use super::watch::{WatchExport, WatchSnapshot};
 use crate::StorageError;
 
-/// Every record that had not ended at one moment, and the abandonments.
+/// Every record that had not ended at one moment, and the abandonments. It also has the ended records that were
+/// armed, since an old disk or backup would fire those again.
 #[derive(Debug)]
 pub struct Snapshot {
     entries: Vec<Entry>,
@@ -30,7 +31,7 @@ impl Snapshot {
     pub(super) fn of(records: &Records, watches: WatchSnapshot) -> Self {
         let entries = records.catalog.range(0..usize::MAX).map(|(_, entry)| *entry);
         Self {
-            entries: entries.filter(|entry| !entry.is_idle()).collect(),
+            entries: entries.filter(|entry| !entry.is_idle() || entry.was_armed).collect(),
             unwritten: records.store.all_unwritten().clone(),
             disk: records.store.reader().frozen(),
             shared: records.shared.view(),

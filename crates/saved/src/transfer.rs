@@ -2,12 +2,26 @@
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{Tx, Txid};
-use ferro_wire::{Reader, WireError, Writer};
+use ferro_wire::{Clock, Reader, WireError, Writer};
 
+use super::catalog::Catalog;
 use super::disk::format::{Body, ORDERED_VERSION, RecordState};
 use super::limits::{self, Excess};
+use super::record::{Record, Timestamp};
 
 const CHECKSUM_BYTES: usize = 8;
+/// Clocks that are set right differ by less than this.
+const MAX_SKEW_US: u64 = 1_000_000;
+
+/// Where the history of a backup parts from this store's.
+///
+/// Within one history stamps are exact, since each call rises above its kin. But a call that came after a loss
+/// could not rise above what was lost. It follows the whole backup, whatever the clocks have said.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Fork {
+    /// The index of the last call here that may have come before any in the backup, if that is known.
+    pub index: Option<u64>,
+}
 
 /// A whole record, as a listing gives it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,18 +45,32 @@ pub struct Export {
 pub struct Import {
     pub(super) body: Body,
     pub(super) record_state: RecordState,
+    pub(super) fork: Fork,
 }
 
 /// An undone ancestor that moves by itself, ahead of the records whose families fit in none.
 #[derive(Clone, Debug)]
 pub struct Ancestor(pub Tx);
 
+impl Fork {
+    /// Leaves everything to the stamps.
+    pub const NONE: Self = Self { index: Some(u64::MAX) };
+
+    /// The calls made here that have a higher index than this came after an import with this stamp. A stamp from
+    /// the future proves nothing, so without a known fork they all did.
+    pub fn index_for(self, Timestamp(stamp): Timestamp, clock: Clock) -> u64 {
+        let is_ahead = stamp > Timestamp::at(clock).0 + MAX_SKEW_US;
+        self.index.unwrap_or(if is_ahead { 0 } else { u64::MAX })
+    }
+}
+
 impl Export {
     pub(super) fn new(
-        Body { record, confirmed_ancestors, .. }: Body,
+        Body { mut record, confirmed_ancestors, .. }: Body,
         record_state: RecordState,
         ancestors: Vec<Txid>,
     ) -> Self {
+        record.is_imported = false;
         let txids = record.txids(record_state.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (is_remainder, beaten) = (record.is_remainder, record.beaten.to_vec());
@@ -72,7 +100,16 @@ impl Import {
         record.is_verified = false;
         // That was an index in another log, or in none.
         (record.after, record.lost_after) = (None, 0);
-        Ok(Self { body: Body::new(record, confirmed_ancestors), record_state })
+        Ok(Self {
+            body: Body::new(record, confirmed_ancestors),
+            record_state,
+            fork: Fork::default(),
+        })
+    }
+
+    /// Says that this node's calls with a higher index came after the backup.
+    pub fn forked_at(self, index: Option<u64>) -> Self {
+        Self { fork: Fork { index }, ..self }
     }
 }
 
@@ -97,6 +134,11 @@ impl Ancestor {
         };
         bytes.starts_with(&Self::HEAD).then(read)
     }
+}
+
+/// Whether a call or a firing at this node or its group has saved a record, and no import.
+pub(super) fn is_made_here(record: &Record, catalog: &Catalog) -> bool {
+    if catalog.is_of_member() { record.after.is_some() } else { !record.is_imported }
 }
 
 /// An export without its checksum. Those of earlier versions have none.

@@ -3,8 +3,11 @@
 use ferro_chain::{Chain, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
+use ferro_wire::Clock;
 
 use super::catalog::Entry;
+use super::record::Terms;
+use super::transfer::Import;
 use super::watch::{
     Armed, ArmedPage, ArmedQuery, KEYS, ScanContext, SearchOutcome, SpendCursor, SpendPage,
     WatchChange, WatchStats,
@@ -23,7 +26,19 @@ impl Saved {
         if change.is_of_channel() {
             self.disarming.begin(id, None, Sequence { routing, ..Sequence::default() });
         }
+        self.misfirings.begin(id, &change);
         self.watcher.handle_call(id, change, routing);
+    }
+
+    /// Dates an imported abandonment before the armings that came after its backup, which go by stamps alone.
+    pub(super) fn predate(&self, Import { body, fork, .. }: &mut Import, clock: Clock) {
+        let (record, store) = (&mut body.record, &self.reconciler.records.store);
+        if let Terms::Abandonment { txid, .. } = &record.terms
+            && let fork = fork.index_for(record.timestamp, clock)
+            && let Some(armed_at) = self.watcher.armed_after(fork, **txid, store)
+        {
+            record.timestamp = record.timestamp.min(armed_at.previous());
+        }
     }
 
     /// The reply to a late arming, if a call that it did not know of names its transactions or spends their coins.

@@ -53,11 +53,36 @@ impl Origin {
             && self.reaches().any(covers)
     }
 
+    /// The position up to which this store's calls may have come before those of `backup`. The others came after
+    /// them all. `None` if their runs do not tell.
+    pub fn fork_from(&self, backup: &Self) -> Option<u64> {
+        let shared = self
+            .reaches()
+            .filter(|own| !own.is_lost() && backup.reaches().any(|other| other.run == own.run));
+        let shared = Vec::from_iter(shared);
+        // A store that has had a backup of this one may have stood in for it at any time.
+        if self.id != backup.id {
+            return shared.iter().any(is_named).then_some(self.position);
+        }
+        if self.runs.contains(&Reach::FORGOTTEN) || backup.runs.contains(&Reach::FORGOTTEN) {
+            return None;
+        }
+        let [own_loss, its_loss] = [self, backup].map(|it| it.reaches().find(Reach::is_lost));
+        if shared.is_empty() && its_loss.is_some() {
+            return None;
+        }
+        shared.into_iter().chain(own_loss).chain(its_loss).map(|reach| reach.position).max()
+    }
+
     /// Its `runs`, if it names any.
     pub(super) fn reaches(&self) -> impl Iterator<Item = Reach> {
         let unnamed = self.runs.is_empty().then(|| Reach::unnamed(self.position));
         self.runs.iter().copied().chain(unnamed)
     }
+}
+
+fn is_named(reach: &Reach) -> bool {
+    reach.run > Reach::lost(0).run
 }
 
 /// The word of a restore that it has imported every record of a copy.
@@ -67,24 +92,52 @@ pub(super) struct Restored {
 }
 
 impl Restored {
-    /// Notes that on the disk, if the copy is of this data directory, or in the log, if it is of this group.
+    /// Notes that on the disk, or in a group's log. Of another store it keeps only the name of the last run.
     pub(super) async fn note(self, backend: &Backend) -> Result<(), RpcError> {
         let (store, copy) = (backend.store.clone(), self.restored);
         let group = backend.node.read(|node| node.group()?.id).await?;
-        if group.is_some_and(|id| faster_hex::hex_string(&id) == copy.id) {
-            let runs = copy.reaches().map(|Reach { run, position }| (run, position)).collect();
+        let id = group.map_or_else(|| store.id().to_string(), |id| faster_hex::hex_string(&id));
+        let last = copy.reaches().last().filter(is_named).map(|it| Reach { position: 0, ..it });
+        let runs = if id == copy.id { copy.reaches().collect() } else { Vec::from_iter(last) };
+        if group.is_some() {
+            let runs = runs.iter().map(|reach| (reach.run, reach.position)).collect();
             return if_judged(backend.node.call(Call::NoteRestored(runs)).await?).map(drop);
         }
-        let note = move || match copy.id == store.id().to_string() {
-            true => store.runs.note_restored(&Vec::from_iter(copy.reaches())),
-            false => Ok(()),
-        };
-        on_worker(note).await.map_err(not_written)
+        on_worker(move || store.runs.note_restored(&runs)).await.map_err(not_written)
     }
 }
 
 impl FromArg for Restored {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
         args::parse(json, "an object with `restored`")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOST: u64 = 2;
+
+    fn origin(id: &str, runs: &[(u64, u64)]) -> Origin {
+        let runs = Vec::from_iter(runs.iter().map(|&(run, position)| Reach { run, position }));
+        Origin { id: id.to_owned(), position: 99, complete: true, runs }
+    }
+
+    #[test]
+    fn a_fork_is_never_below_a_call_that_the_backup_may_have_known() {
+        let fork = |own: &[_], backup: &[_]| origin("a", own).fork_from(&origin("a", backup));
+        let (old_disk, backup) = ([(0, 0), (7, 10), (8, 20), (9, 30)], [(0, 0), (7, 15), (6, 40)]);
+        assert_eq!(fork(&old_disk, &backup), Some(10));
+        assert_eq!(fork(&[(7, 10), (0, 0), (9, 30)], &backup), Some(10));
+        assert_eq!(fork(&[(0, 0), (7, 12), (LOST, 50), (9, 60)], &backup), Some(50));
+        // These backups no longer name all the runs that they have had.
+        assert_eq!(fork(&old_disk, &[(LOST, 25), (6, 40)]), None);
+        assert_eq!(fork(&old_disk, &[(0, 0), (LOST, 25), (6, 40)]), Some(25));
+        assert_eq!(fork(&old_disk, &[(Reach::FORGOTTEN.run, 0), (0, 20), (6, 40)]), None);
+
+        let of_other = |backup: &[_]| origin("a", &old_disk).fork_from(&origin("b", backup));
+        assert_eq!(of_other(&[(0, 0), (6, 40)]), None);
+        assert_eq!(of_other(&[(7, 0), (0, 0), (6, 40)]), Some(99));
     }
 }

@@ -88,7 +88,12 @@ impl Identity {
             }
             facts.log = Some((fingerprint, position));
         });
-        self.runs.begin(position, self.incomplete().is_none());
+        // A mark that was set while the node ran has no position.
+        let lost_at = self.incomplete().map(|mark| match mark {
+            Incomplete { loss: Loss::Damaged, position: 0 } => position,
+            _ => mark.position,
+        });
+        self.runs.begin(position, lost_at);
         if recall_id(&self.dir) != Some(self.id())
             && self.state().note.is_some()
             && let Err(error) = self.dir.remember(ID_FILE, &self.id().0)
@@ -101,7 +106,8 @@ impl Identity {
     pub fn mark_while_running(&self) -> Incomplete {
         let mut mark = Incomplete { loss: Loss::Damaged, position: 0 };
         self.losses.fetch_add(1, Relaxed);
-        self.runs.note_loss();
+        let (_, reached) = self.state().facts.log.unwrap_or_default();
+        self.runs.note_loss(reached);
         self.change_durably(|facts| mark = *facts.incomplete.get_or_insert(mark));
         mark
     }

@@ -32,6 +32,16 @@ impl Reach {
 
     /// Stands for the runs that a damaged file had named.
     pub const FORGOTTEN: Self = Self { run: 1, position: 0 };
+
+    /// Stands for the runs that a loss has voided. They had all ended by `position`.
+    pub fn lost(position: u64) -> Self {
+        Self { run: 2, position }
+    }
+
+    /// Whether it is such a one.
+    pub fn is_lost(&self) -> bool {
+        *self == Self::lost(self.position)
+    }
 }
 
 #[derive(Debug)]
@@ -58,13 +68,15 @@ impl Runs {
         Self { dir: dir.into(), known: known.into(), is_unwritten: false.into() }
     }
 
-    /// Begins a run on a store that is at `position`.
-    pub(super) fn begin(&self, position: u64, is_complete: bool) {
+    /// Begins a run on a store that is at `position`, and that is incomplete if it has `lost_at`.
+    pub(super) fn begin(&self, position: u64, lost_at: Option<u64>) {
         let mut known = self.known();
         match known.last_mut() {
             // A log that is behind where the last run began is not the one that the file is about.
-            Some(last) if is_complete && last.position <= position => last.position = position,
-            _ => known.clear(),
+            Some(last) if lost_at.is_none() && last.position <= position => {
+                last.position = position
+            }
+            _ => *known = vec![Reach::lost(lost_at.unwrap_or(position))],
         }
         known.push(Reach { position, ..new_run() });
         drop(known);
@@ -82,8 +94,8 @@ impl Runs {
     }
 
     /// The store may lack something of every copy so far.
-    pub(super) fn note_loss(&self) {
-        *self.known() = vec![new_run()];
+    pub(super) fn note_loss(&self, position: u64) {
+        *self.known() = vec![Reach::lost(position), new_run()];
     }
 
     /// What the store includes now that it is at `position`, ending with this run.
@@ -91,7 +103,11 @@ impl Runs {
         let mut known = self.known().clone();
         match &mut known[..] {
             // The next start may never hear of this run, and nothing has changed since the last.
-            [.., last, _] if last.position == position && self.is_unwritten.load(Relaxed) => {
+            [.., last, _]
+                if last.position == position
+                    && !last.is_lost()
+                    && self.is_unwritten.load(Relaxed) =>
+            {
                 _ = known.pop()
             }
             [.., this] => this.position = position,
@@ -102,7 +118,7 @@ impl Runs {
 
     /// The store has been given every record of a copy that included these.
     pub(crate) fn note_restored(&self, included: &[Reach]) -> io::Result<()> {
-        for reach in included.iter().rev().take(MAX_RUNS) {
+        for reach in included.iter().rev().take(MAX_RUNS).filter(|reach| !reach.is_lost()) {
             let mut known = self.known();
             match known.iter_mut().find(|own| own.run == reach.run) {
                 Some(own) => own.position = own.position.max(reach.position),

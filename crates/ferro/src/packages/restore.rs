@@ -34,6 +34,10 @@ struct Line {
 struct Batch {
     records: Vec<String>,
     digits: usize,
+    /// See [`Origin::fork_from`].
+    fork: Option<u64>,
+    /// Earlier releases wrote records that later calls had ended as if they were live.
+    skips_ended: bool,
     /// Whether some are not armed. Those may need an ancestor that comes before them, and the best should be first.
     is_ordered: bool,
     outcomes: BTreeMap<String, usize>,
@@ -63,13 +67,16 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
                    have ended since"
             .to_owned());
     }
-    let mut summary = import_all(client, iter::once(Ok(first)).chain(lines)).await?;
+    let fork = head.store.as_ref().and_then(|backup| store.fork_from(backup));
+    let skips_ended = head.store.as_ref().is_none_or(|backup| backup.runs.is_empty());
+    let batch = Batch { fork, skips_ended, ..Batch::default() };
+    let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
     // What has been lost meanwhile may be some of these.
     let now = list::<Target>(client, options).await?.store;
     let own = head.own_of(&store).filter(|_| store.runs.is_empty() || now.includes(&store));
-    if let Some(own) = own {
-        let reply = call_each(client, "importpackage", &[[json!({"restored": own})]]).await?;
+    if let Some(origin) = own.or(head.store.as_ref().filter(|other| other.id != store.id)) {
+        let reply = call_each(client, "importpackage", &[[json!({"restored": origin})]]).await?;
         reply.into_iter().try_for_each(|reply| reply.parse::<IgnoredAny>().map(drop))?;
     }
     if merges && !is_empty {
@@ -93,9 +100,10 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
 
 async fn import_all(
     client: &Client,
+    mut batch: Batch,
     lines: impl Iterator<Item = io::Result<Vec<u8>>>,
 ) -> anyhow::Result<String> {
-    let (mut batch, mut expected) = (Batch::default(), None);
+    let mut expected = None;
     for line in lines {
         // The rest is worth having without a damaged line, and the count will not add up.
         let line: Line = serde_json::from_slice(&line?).unwrap_or_default();
@@ -116,7 +124,6 @@ async fn import_all(
 }
 
 impl Line {
-    /// Earlier releases also wrote the records that later calls had ended.
     fn has_ended(&self) -> bool {
         self.kind != "abandonment" && ["abandoned", "superseded"].contains(&self.state.as_str())
     }
@@ -124,7 +131,7 @@ impl Line {
 
 impl Batch {
     async fn add(&mut self, line: Line, client: &Client) -> anyhow::Result<()> {
-        if line.has_ended() {
+        if self.skips_ended && line.has_ended() {
             self.count("ended".to_owned());
         } else if let Some(record) = line.record {
             self.is_ordered |= line.state != "armed";
@@ -136,7 +143,8 @@ impl Batch {
 
     async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
         let records: Vec<&str> = self.records.iter().map(String::as_str).collect();
-        let outcomes = import(client, &records, self.is_ordered, &mut self.failures).await?;
+        let outcomes =
+            import(client, (&records, self.fork), self.is_ordered, &mut self.failures).await?;
         outcomes.into_iter().for_each(|outcome| self.count(outcome));
         (self.records, self.digits, self.is_ordered) = Default::default();
         Ok(())

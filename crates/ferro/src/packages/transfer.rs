@@ -68,10 +68,15 @@ impl Display for Failures {
 /// Gives `records` to a node, and returns its outcome for each that did not fail.
 pub async fn import(
     client: &Client,
-    mut records: &[&str],
+    (mut records, fork): (&[&str], Option<u64>),
     is_ordered: bool,
     failures: &mut Failures,
 ) -> Result<Vec<String>, CallError> {
+    #[derive(Serialize)]
+    struct Entry<'a> {
+        record: &'a str,
+        fork: Option<u64>,
+    }
     #[derive(Deserialize)]
     struct Imported {
         outcome: String,
@@ -84,7 +89,7 @@ pub async fn import(
             digits <= DIGITS_PER_BATCH
         };
         let count = records.iter().take(RECORDS_PER_BATCH).take_while(fits).count().max(1);
-        let batch: Vec<[&str; 1]> = records[..count].iter().map(|record| [*record]).collect();
+        let batch = Vec::from_iter(records[..count].iter().map(|record| [Entry { record, fork }]));
         records = &records[count..];
         // The node would close the connection, which says nothing of why.
         if first.len() + 1_024 > MAX_REQUEST_BYTES {

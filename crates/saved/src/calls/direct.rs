@@ -393,7 +393,7 @@ fn draft_import(
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<PendingRecord, Stop> {
-    let survey = import::survey((&import.body.record, import.record_state), reconciler, cx)?;
+    let survey = import::survey(&import, reconciler, cx)?;
     import::draft(import, &survey, false, reconciler, cx)
 }
 

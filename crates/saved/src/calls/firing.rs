@@ -13,7 +13,7 @@ use super::apply::add;
 use super::draft::{body_of, imported_progress, settled_state};
 use super::effects::Save;
 use super::horizon::rise_above_kin;
-use super::import::{MAX_SKEW_US, slot_of_kin, take_over};
+use super::import::{slot_of_kin, take_over};
 use super::relations::Handle;
 use super::survey::Survey;
 use super::witnesses::keep_best;
@@ -28,6 +28,9 @@ use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
 use crate::record::{Fired, Record, RecordKind, Terms, Timestamp};
 use crate::records::Records;
+
+/// A stamp that is this far ahead, ten minutes, comes from a clock that disagrees with ours.
+const MAX_SKEW_US: u64 = 600_000_000;
 
 /// How an armed record stands to the ordinary ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,7 +124,7 @@ impl Fired {
         cx: &Context<'_>,
     ) -> Result<Vec<Body>, StorageError> {
         // Whoever arms it again after it has fired means the same count.
-        if self.awaited.is_empty()
+        if self.fuse.awaited.is_empty()
             && let Some((_, held)) = reconciler.records.repeat_of(&self.record(timestamp, 0))?
             && let Some(fuse) = &held.fuse
         {
@@ -180,7 +183,7 @@ impl Fired {
             let is_late = records.catalog.is_of_member()
                 && entry.index() > self.index
                 && later.after.is_some_and(|after| after < self.index);
-            Some(!is_late && later.may_end_armed(&armed, &self.awaited))
+            Some(!is_late && later.may_end_armed(&armed, &self.fuse.awaited))
         };
         entry.timestamp > self.fuse.armed_at
             && (entry.kind == RecordKind::Abandonment || is_bump() == Some(true))

@@ -3,8 +3,11 @@
 //! It is from a backup, or from before its node joined a group, and so has no index. Timestamps say which records
 //! came after it, since each is above those of the related records before it. One that has ended is saved too,
 //! idle, and ends what its call did. So the order of imports does not matter.
+//!
+//! The calls that were made here after the [fork](crate::transfer::Fork) come after it in any case.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use ferro_chain::Tx;
 
@@ -21,69 +24,85 @@ use crate::disk::format::{Body, EncodedTxs, RecordState, Serial};
 use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, RecordKind, Terms, Timestamp};
+use crate::record::{Record, RecordKind, Terms};
 use crate::records::Records;
-use crate::transfer::Import;
+use crate::transfer::{Import, is_made_here};
 use crate::{Reply, StorageError};
-
-/// A timestamp that is this far ahead of our clock, ten minutes, comes from a clock that disagrees with ours.
-pub(super) const MAX_SKEW_US: u64 = 600_000_000;
 
 /// Which records came before and after one from a backup.
 pub(super) fn survey(
-    (record, record_state): (&Record, RecordState),
+    Import { body: Body { record, .. }, record_state, fork }: &Import,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
-    survey_trusting(
-        (record, record_state),
-        Timestamp(Timestamp::at(cx.clock).0 + MAX_SKEW_US),
-        reconciler,
-        cx,
-    )
+    let (records, index) = (&reconciler.records, fork.index_for(record.called_at(), cx.clock));
+    // A mere doubt about its clock is no reason to refuse a copy that asks for the same.
+    let is_harmless = |entry: &Entry, held: &Record| {
+        let are_live = entry.is_wanted() && !record_state.is_idle();
+        let are_alike = held.is_same(record) && held.deadline_height() == record.deadline_height();
+        fork.index.is_none() && are_live && are_alike
+    };
+    // One that cannot be read is left alone.
+    let is_after_fork = |entry: &Entry| {
+        entry.index() > index
+            && kin(entry, record, records).is_none_or(|held| {
+                call_index(entry, &held, &records.catalog) > index && !is_harmless(entry, &held)
+            })
+    };
+    survey_beside((record, *record_state), &is_after_fork, reconciler, cx)
 }
 
-/// The same for a member's own. It and its leader must rule alike, so their clocks have no say.
+/// The same for a member's own, which came before every call to its group.
 pub(super) fn survey_own(
     import: (&Record, RecordState),
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
-    survey_trusting(import, Timestamp(u64::MAX), reconciler, cx)
+    survey_beside(import, &|entry| entry.is_of_group, reconciler, cx)
 }
 
-fn survey_trusting(
+/// The index of the call to this node or its group that asked for a record, or 0 if none is known to have.
+fn call_index(entry: &Entry, record: &Record, catalog: &Catalog) -> u64 {
+    match &record.fuse {
+        _ if !is_made_here(record, catalog) => 0,
+        Some(fuse) => fuse.call_index,
+        None if record.is_remainder => record.after.map_or(0, |after| after + 1),
+        None => entry.index(),
+    }
+}
+
+fn survey_beside(
     (record, record_state): (&Record, RecordState),
-    highest: Timestamp,
+    is_after_fork: &dyn Fn(&Entry) -> bool,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
     let own = Entry { is_superseded: record_state.is_idle(), ..Entry::new(Serial(0), record, 0) };
-    let is_ahead = |entry: &Entry| entry.timestamp > highest;
-    // A bump leaves something dearer in the place of what it ends. Any other ending would lose that.
-    let is_suspect = !own.is_wanted() && is_ahead(&own);
     // A live copy outlasts an ended one that had not seen its call.
     let catalog = &reconciler.records.catalog;
     let unseen = reconciler.records.copies_of(record)?.into_iter().find(|(slot, copy)| {
         let (ended, live) = if own.is_idle() { (record, &**copy) } else { (&**copy, record) };
-        catalog[*slot].is_idle() != own.is_idle() && !ended.may_follow(live)
+        let is_misjudged = || is_disarmed(&catalog[*slot], copy, &reconciler.records);
+        catalog[*slot].is_idle() != own.is_idle()
+            && (!ended.may_follow(live) || live.called_at() == ended.called_at() && is_misjudged())
     });
     let is_later = |entry: &Entry| match &unseen {
         _ if entry.index() <= record.lost_after => false,
         Some((slot, _)) if catalog[*slot].serial == entry.serial => own.is_idle(),
-        _ if is_suspect && !is_ahead(entry) => true,
-        _ => is_later_by_arming(entry, record, &reconciler.records)
-            .unwrap_or_else(|| entry.is_of_group || entry.recency() >= own.recency()),
+        _ if is_after_fork(entry) => true,
+        _ => is_later_by_arming(entry, (record, own.is_idle()), &reconciler.records)
+            .unwrap_or_else(|| entry.recency() >= own.recency()),
     };
     let mut survey = Survey::of(record, &is_later, reconciler, cx)?;
     let is_abandoned = record_state.is_abandoned
         || survey.ended_by.is_some_and(|by| is_abandoned_by(record, &catalog[by]));
     // Its remainders may have come first, and nothing else connects them with its abandonment.
-    if is_abandoned && !survey.is_copy_later && !is_suspect {
+    if is_abandoned && !survey.is_copy_later {
         let mut parts = BTreeSet::new();
         reconciler.records.find_remainders(record, &mut parts)?;
         parts.retain(|part| {
-            catalog.is_committed(&catalog[*part]) && catalog[*part].timestamp <= record.timestamp
+            let part = &catalog[*part];
+            catalog.is_committed(part) && part.timestamp <= record.timestamp && !is_after_fork(part)
         });
         parts.extend(&survey.ends);
         survey.ends = Vec::from_iter(parts);
@@ -91,19 +110,41 @@ fn survey_trusting(
     Ok(survey)
 }
 
+/// Whether a fired record was taken for a [misfiring](crate::misfirings), and no abandonment names it.
+fn is_disarmed(entry: &Entry, record: &Record, records: &Records) -> bool {
+    let is_abandonment = |entry: &Entry| entry.kind == RecordKind::Abandonment;
+    entry.is_abandoned
+        && !record.is_remainder
+        && record.fuse.as_ref().is_some_and(|fuse| fuse.funding.is_some())
+        && record.names().all(|txid| records.named(txid, is_abandonment).next().is_none())
+}
+
 /// Whether `entry` came after `import`, if one has fired and the other repeats it or may end it. The arming
 /// counts then, since a node that lacked the other call may have fired it at any time.
-fn is_later_by_arming(entry: &Entry, import: &Record, records: &Records) -> Option<bool> {
+fn is_later_by_arming(
+    entry: &Entry,
+    (import, is_idle): (&Record, bool),
+    records: &Records,
+) -> Option<bool> {
     (entry.was_armed || import.fuse.is_some()).then_some(())?;
-    let held = records.get(slot_of_kin(entry, import, &records.catalog)?).ok()?;
+    let held = kin(entry, import, records)?;
+    // Of two firings of one arming, the one that has ended is the later.
+    if entry.is_idle() != is_idle && held.called_at() == import.called_at() && held.is_same(import)
+    {
+        return Some(entry.is_idle());
+    }
     let yields = |fired: &Record, later: &Record| match fired.is_same(later) {
         true => fired.called_at() < later.called_at(),
-        false => later.may_end_armed(fired, &[]),
+        false => fired.fuse.iter().any(|fuse| later.may_end_armed(fired, &fuse.awaited)),
     };
     if entry.was_armed && yields(&held, import) {
         return Some(false);
     }
     (import.fuse.is_some() && yields(import, &held)).then_some(true)
+}
+
+fn kin(entry: &Entry, record: &Record, records: &Records) -> Option<Arc<Record>> {
+    records.get(slot_of_kin(entry, record, &records.catalog)?).ok()
 }
 
 /// Where a record is that shares a txid or a coin with `record`.
@@ -117,7 +158,7 @@ pub(super) fn slot_of_kin(entry: &Entry, record: &Record, catalog: &Catalog) -> 
 /// One that `is_parked` is saved even if it is buried here. Its member may keep records for longer, and hands
 /// it in until the log has it.
 pub(super) fn draft(
-    Import { mut body, mut record_state }: Import,
+    Import { mut body, mut record_state, fork }: Import,
     survey: &Survey,
     is_parked: bool,
     reconciler: &Reconciler,
@@ -127,9 +168,11 @@ pub(super) fn draft(
     let stop = |outcome| Err(Reply::Imported(outcome).into());
     if let Some(outcome) = needless(&body.record, survey, catalog) {
         let copy = survey.copy.filter(|copy| !is_parked && catalog[*copy].is_wanted());
-        let mended = copy.map(|copy| with_ancestors_of(&body, copy, reconciler, cx)).transpose()?;
+        let fork = fork.index_for(body.record.called_at(), cx.clock);
+        let mended = copy.map(|copy| mend((&body, fork), copy, reconciler, cx)).transpose()?;
         return mended.flatten().map_or_else(|| stop(outcome), Ok);
     }
+    body.record.is_imported = !catalog.is_of_member();
     let (ending, parts) = survey.ending(&body, reconciler, cx)?.unzip();
     // If it had ended when it was listed, its remainders were listed too.
     let parts = parts.filter(|_| !record_state.is_idle()).unwrap_or_default();
@@ -156,9 +199,9 @@ pub(super) fn draft(
     Ok(draft)
 }
 
-/// Saves a later `copy` again with the ancestors that only `import` has, if there are any.
-fn with_ancestors_of(
-    import: &Body,
+/// Saves a later `copy` again if only `import` has some of its ancestors, or shows that it was right to fire.
+fn mend(
+    (import, fork): (&Body, u64),
     copy: RecordSlot,
     reconciler: &Reconciler,
     cx: &Context<'_>,
@@ -176,7 +219,17 @@ fn with_ancestors_of(
     let ancestors = held.record.ancestors.iter().chain(added).cloned().collect();
     let mut record = Record { ancestors, is_verified: false, ..held.record.clone() };
     if !shed_excess(&mut record).is_empty() || record.ancestors.len() + confirmed.len() == count {
+        (record, confirmed) = (held.record.clone(), held.confirmed_ancestors.decode());
+    }
+    let is_borne_out = is_made_here(&record, &records.catalog)
+        && record.fuse.as_ref().is_some_and(|fuse| fuse.funding.is_some())
+        && record.called_at() == import.record.called_at();
+    if record.ancestors.len() + confirmed.len() == count && !is_borne_out {
         return Ok(None);
+    }
+    // Its new index must not make it a call after the fork.
+    if is_borne_out || record.fuse.is_none() && records.catalog[copy].index() <= fork {
+        (record.after, record.is_imported) = (None, !records.catalog.is_of_member());
     }
     let is_settled = records.catalog[copy].state.settled_height().is_some();
     Ok(Some(PendingRecord {

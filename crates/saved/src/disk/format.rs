@@ -50,6 +50,9 @@ mod tag {
     pub const FUSE: u8 = 9;
     pub const PREMISE: u8 = 10;
     pub const REPEATS_SINCE: u8 = 11;
+    pub const IMPORTED: u8 = 12;
+    /// The rest of a fuse, which it follows.
+    pub const ARMING: u8 = 13;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -285,6 +288,7 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
     extend(tag::LOST_AFTER, *lost_after > 0, &|value| _ = value.varint(*lost_after));
     extend(tag::WHOLE, whole.is_some(), &|value| whole.iter().for_each(|id| _ = value.u64(id.0)));
+    extend(tag::IMPORTED, record.is_imported, &|_| {});
     let Timestamp(since) = record.repeats_since;
     extend(tag::REPEATS_SINCE, since > 0, &|value| _ = value.u64(since));
     if let Some(fuse) = &record.fuse {
@@ -292,6 +296,11 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
             let CountStart { parents, least_height, locked_height } = &fuse.start;
             value.list(parents, Writer::txid).u32(*least_height).u32(*locked_height);
             value.u32(fuse.blocks).u64(fuse.armed_at.0).flag(fuse.is_judged);
+        });
+        extend(tag::ARMING, true, &|value| {
+            value.varint(fuse.call_index).list(&fuse.awaited, Writer::txid);
+            value
+                .list(fuse.funding.as_slice(), |value, coin| value.txid(&coin.txid).u32(coin.vout));
         });
     }
     if let Some(Premise { coin, spender }) = record.premise.as_deref() {
@@ -316,16 +325,26 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::WHOLE => record.whole = Some(PackageId(value.u64()?)),
             tag::REPEATS_SINCE => record.repeats_since = Timestamp(value.u64()?),
             tag::PREMISE => {
-                let coin = OutPoint::new(value.txid()?, value.u32()?);
+                let coin = read_coin(&mut value)?;
                 record.premise = Some(Box::new(Premise { coin, spender: value.txid()? }));
             }
             tag::BARE_FUSE => record.fuse = Some(Box::new(read_bare_fuse(record, &mut value)?)),
             tag::FUSE => record.fuse = Some(Box::new(read_fuse(&mut value)?)),
+            tag::ARMING if let Some(fuse) = &mut record.fuse => {
+                fuse.call_index = value.varint()?;
+                fuse.awaited = value.list(usize::MAX, Reader::txid)?.into();
+                fuse.funding = value.list(1, read_coin)?.pop();
+            }
+            tag::IMPORTED => record.is_imported = true,
             _ => return Err(WireError::Invalid("extension of a record")),
         }
         value.finish()?;
     }
     Ok(())
+}
+
+fn read_coin(reader: &mut Reader<'_>) -> Result<OutPoint, WireError> {
+    Ok(OutPoint::new(reader.txid()?, reader.u32()?))
 }
 
 fn read_fuse(reader: &mut Reader<'_>) -> Result<Fuse, WireError> {
@@ -335,6 +354,7 @@ fn read_fuse(reader: &mut Reader<'_>) -> Result<Fuse, WireError> {
         blocks: reader.u32()?,
         armed_at: Timestamp(reader.u64()?),
         is_judged: reader.flag()?,
+        ..Fuse::default()
     })
 }
 
@@ -344,7 +364,7 @@ fn read_bare_fuse(record: &Record, reader: &mut Reader<'_>) -> Result<Fuse, Wire
     let deadline = record.deadline_height().filter(|_| parents.len() != 1);
     let least_height = deadline.unwrap_or(0).saturating_sub(blocks);
     let start = CountStart { parents: parents.into(), least_height, locked_height: 0 };
-    Ok(Fuse { armed_at: record.timestamp, is_judged: false, blocks, start })
+    Ok(Fuse { armed_at: record.timestamp, blocks, start, ..Fuse::default() })
 }
 
 fn read_terms(reader: &mut Reader<'_>) -> Result<Terms, WireError> {

@@ -212,9 +212,10 @@ impl Armed {
     /// What it [opens](Self::open) to, with the stamp and the index of its row.
     pub(super) fn fired(&self, arming: Arming, armed_at: Timestamp, index: u64) -> Fired {
         let (children, blocks) = arming.ladder.unwrap_or_default();
-        let fuse = Fuse { armed_at, blocks, ..Fuse::default() };
+        let (funding, awaited) = (self.funding, self.awaited[..].into());
+        let fuse = Fuse { armed_at, blocks, funding, awaited, ..Fuse::default() };
         let twins = decoded(&self.twins);
-        Fired { txs: arming.txs, children, twins, fuse, awaited: self.awaited.clone(), index }
+        Fired { txs: arming.txs, children, twins, fuse, index }
     }
 
     /// That its funding goes to its missing parent, or else that it gets the first coin which it does not create.

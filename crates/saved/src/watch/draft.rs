@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ferro_chain::{ChainView, DiskAllowance};
 use ferro_pool::blockers::Subject;
+use ferro_wire::Clock;
 
 use super::armed::Armed;
 use super::entry::{Entry, Removals};
@@ -39,6 +40,7 @@ pub(super) struct PendingEntry<'a> {
     chain: &'a dyn ChainView,
     /// The least stamp of its calls.
     now: Timestamp,
+    clock: Clock,
     allowance: DiskAllowance,
     gaps: Box<dyn Iterator<Item = Slot> + 'a>,
     /// Where its calls come from, and whether they remove.
@@ -86,6 +88,7 @@ impl<'a> PendingEntry<'a> {
             store: &records.store,
             catalog: &records.catalog,
             now,
+            clock: cx.clock,
             chain: cx.chain,
             allowance: DiskAllowance::new(cx.chain),
             gaps: Box::new(table.slots.gaps(table.own.end.max(table.floor))),
@@ -186,7 +189,9 @@ impl<'a> PendingEntry<'a> {
         tombstones.retain(|(slot, _)| !self.table.is_own(*slot));
         // A copy without a stamp is from a release before the one that has written these rows.
         let is_copy = change.source == Source::Copy;
-        if is_copy && tombstones.iter().any(|(_, row)| Some(row.stamp) >= stamp) {
+        let fork = change.fork.index_for(stamp.unwrap_or_default(), self.clock);
+        let outranks = |row: &Row, stamp| Some(row.stamp) >= stamp || row.call_index() > fork;
+        if is_copy && tombstones.iter().any(|(_, row)| outranks(row, stamp)) {
             if change.outcome == ImportOutcome::Known {
                 change.outcome = ImportOutcome::Superseded;
             }
@@ -212,14 +217,14 @@ impl<'a> PendingEntry<'a> {
             new.follow(old);
         }
         let (slot, serial) = match &copy {
-            Some((slot, held)) if is_copy && Some(held.stamp) >= stamp => (*slot, held.serial),
+            Some((slot, held)) if is_copy && outranks(held, stamp) => (*slot, held.serial),
             _ => {
                 let kin = copy.iter().chain(&tombstones).map(|(_, row)| row.stamp);
                 let least = kin.fold(change.progress.1, Timestamp::max).next();
                 let stamp = stamp.unwrap_or_else(|| self.stamp_from(self.now, &item).max(least));
                 change.outcome = ImportOutcome::Saved;
                 self.added.insert(id);
-                self.write(item, stamp, copy)
+                self.write(item, (stamp, is_copy), copy)
             }
         };
         self.entry.findings.extend(finding.map(|finding| (slot, Finding { serial, ..*finding })));
@@ -234,7 +239,12 @@ impl<'a> PendingEntry<'a> {
     }
 
     /// Returns the row's slot and serial. A watch keeps its serial, by which cursors and findings know it.
-    fn write(&mut self, item: Item, stamp: Timestamp, copy: Option<(Slot, Row)>) -> (Slot, u64) {
+    fn write(
+        &mut self,
+        item: Item,
+        (stamp, is_copy): (Timestamp, bool),
+        copy: Option<(Slot, Row)>,
+    ) -> (Slot, u64) {
         let (slot, old) = copy.unzip();
         let slot = slot.or_else(|| self.gaps.next()).expect("the gaps have no end");
         let bytes = item.armed().map_or(0, Armed::disk_bytes);
@@ -247,7 +257,7 @@ impl<'a> PendingEntry<'a> {
         head.last_serial += 1;
         let kept = old.filter(|old| old.item.watched().is_some());
         let serial = kept.map_or(head.last_serial, |old| old.serial);
-        rows.push((slot, Some(Row { serial, judged_at: *judged_at, stamp, item })));
+        rows.push((slot, Some(Row { serial, judged_at: *judged_at, stamp, is_copy, item })));
         (slot, serial)
     }
 
@@ -261,7 +271,7 @@ impl<'a> PendingEntry<'a> {
         after: Option<u64>,
         change: &mut WatchChange,
     ) -> Result<bool, StorageError> {
-        let tombstone = Stamped(Item::Tombstone(removal), stamp);
+        let mut tombstone = Stamped(Item::Tombstone(removal), stamp);
         let (mut rows, next) = match removal {
             Removal::Channel(funding) => {
                 let slot = self.table.channel(funding, change.progress.0).next();
@@ -271,9 +281,12 @@ impl<'a> PendingEntry<'a> {
             _ => (self.table.find(removal.subject(), |_| true, self.store)?, None),
         };
         rows.retain(|(slot, row)| {
-            let is_earlier = stamp.is_none_or(|stamp| row.stamp <= stamp);
-            is_earlier && removal.covers(&row.item) && !self.table.is_own(*slot)
+            let is_below = stamp.is_none_or(|stamp| row.stamp <= stamp);
+            is_below && removal.covers(&row.item) && !self.table.is_own(*slot)
         });
+        let fork = change.fork.index_for(stamp.unwrap_or_default(), self.clock);
+        let spared = rows.extract_if(.., |(_, row)| row.call_index() > fork);
+        change.spared = spared.map(|(_, row)| row.stamp).chain(change.spared).min();
         // A tombstone is as large as its watch, so it would give a full disk nothing back. A watch that returns
         // sends nothing. A group must have it, for its other members' disks.
         let saves_room = matches!(removal, Removal::Watch(_))
@@ -300,6 +313,8 @@ impl<'a> PendingEntry<'a> {
             change.steps.push_front(Step::Add(tombstone, None));
             return Ok(true);
         }
+        // It must not end those at a start, or in the next restore.
+        tombstone.1 = change.spared.take().map(Timestamp::previous).or(stamp);
         if !saves_room {
             self.put((tombstone, None), None, change)?;
         }

@@ -1,14 +1,17 @@
 //! The table in a backup, as records that `importpackage` takes like any other: one for each armed row, and one
 //! for each thousand outpoints or tombstones. Each row keeps its stamp.
 
+use ferro_chain::{OutPoint, Txid};
 use ferro_wire::WireError;
 
+use super::Watcher;
 use super::armed::Armed;
 use super::codec::{Codec, VERSION};
 use super::request::WatchChange;
-use super::row::{Finding, Item, Key, Row, Stamped};
+use super::row::{Finding, Item, Key, Removal, Row, Stamped};
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, decode, missing};
+use crate::disk::Store;
 use crate::transfer::{sealed, unsealed};
 use crate::{StorageError, Timestamp};
 
@@ -85,6 +88,26 @@ impl WatchSnapshot {
     }
 }
 
+impl Watcher {
+    /// The lowest stamp of the rows with this transaction that calls after `fork` have armed.
+    pub fn armed_after(&self, fork: u64, txid: Txid, store: &Store) -> Option<Timestamp> {
+        let rows = self.table.holding(txid, store).ok()?.into_iter();
+        let later = rows.filter(|(slot, row)| !self.table.is_own(*slot) && row.call_index() > fork);
+        later.map(|(_, row)| row.stamp).min()
+    }
+
+    /// Whether it was a call to this node or its group that left this tombstone of a channel.
+    pub fn has_disarmed(
+        &self,
+        funding: OutPoint,
+        stamp: Timestamp,
+        store: &Store,
+    ) -> Result<bool, StorageError> {
+        let held = self.table.copies_of(&Item::Tombstone(Removal::Channel(funding)), store)?;
+        Ok(held.iter().any(|(_, row)| !row.is_copy && row.stamp == stamp))
+    }
+}
+
 impl Armed {
     /// What [`WatchChange::import`] takes to arm it elsewhere.
     pub fn export(&self, stamp: Timestamp) -> Vec<u8> {
@@ -110,7 +133,7 @@ impl WatchChange {
                     _ => return Err(WireError::Invalid("kind of row")),
                 }
             }
-            Ok(Self::copy(items))
+            Ok(Self::copy(items).forked_at(None))
         })
     }
 }

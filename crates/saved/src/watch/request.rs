@@ -8,6 +8,7 @@ use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
 use crate::record::Premise;
+use crate::transfer::Fork;
 use crate::{Ending, ImportOutcome, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
@@ -20,8 +21,11 @@ pub struct WatchChange {
     /// Each row that it has ended by its txid, or by its channel before it fired: a txid of it, and its premise.
     pub(super) disarmed: Vec<(Txid, Option<Premise>)>,
     pub(super) source: Source,
+    pub(crate) fork: Fork,
     /// For the tombstone that is next: where its channel's rows go on, and the latest stamp that it has ended.
     pub(super) progress: (Slot, Timestamp),
+    /// The lowest stamp of the later calls that it has spared, though its own is no lower.
+    pub(super) spared: Option<Timestamp>,
     /// What has become of copies so far.
     pub(super) outcome: ImportOutcome,
 }
@@ -88,6 +92,21 @@ impl WatchChange {
         Self::of(Source::Copy, items.into_iter().map(add))
     }
 
+    /// Says that this node's calls with a higher index came after the backup that these rows are from.
+    pub fn forked_at(self, index: Option<u64>) -> Self {
+        Self { fork: Fork { index }, ..self }
+    }
+
+    /// The channels whose tombstones it brings from a backup, with the stamps of those.
+    pub(crate) fn imported_channels(&self) -> impl Iterator<Item = (OutPoint, Timestamp)> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Add(Stamped(Item::Tombstone(Removal::Channel(funding)), stamp), _) => {
+                Some((*funding, (*stamp)?))
+            }
+            _ => None,
+        })
+    }
+
     /// The same rows, as a backup of an earlier release has them.
     #[cfg(test)]
     pub(crate) fn into_unstamped_copy(self) -> Self {
@@ -100,8 +119,17 @@ impl WatchChange {
     }
 
     pub(super) fn of(source: Source, steps: impl IntoIterator<Item = Step>) -> Self {
-        let (steps, (disarmed, progress)) = (steps.into_iter().collect(), Default::default());
-        Self { steps, disarmed, source, progress, outcome: ImportOutcome::Known }
+        let (steps, (disarmed, progress, spared)) =
+            (steps.into_iter().collect(), Default::default());
+        Self {
+            steps,
+            disarmed,
+            source,
+            fork: Fork::NONE,
+            progress,
+            spared,
+            outcome: ImportOutcome::Known,
+        }
     }
 
     pub(crate) fn is_of_channel(&self) -> bool {

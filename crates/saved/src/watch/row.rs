@@ -6,10 +6,11 @@ use ferro_chain::{BlockHash, ChainView, OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_wire::{Reader, WireError, Writer};
 
-use super::armed::Armed;
+use super::armed::{Armed, Arming};
 use super::codec::{Codec, codec_of_fields};
 use super::slots::Slot;
 use crate::Timestamp;
+use crate::record::Fired;
 
 /// The table's part of the store. A lone node writes in order of key, so the mark follows the findings.
 pub(crate) const KEYS: Range<u64> = 1 << 62..1 << 63;
@@ -19,6 +20,8 @@ const MAX_COPIES_BYTES: usize = 256 << 10;
 pub(super) const SERIALS_PER_MS: u64 = 1 << 12;
 /// In the byte that gives an item's kind, says that a stamp follows the item.
 const HAS_STAMP: u8 = 0x80;
+/// In the word that holds [`Row::judged_at`].
+const IS_COPY: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Key {
@@ -41,6 +44,8 @@ pub(super) struct Row {
     pub judged_at: u64,
     /// The place of its latest call among all calls. It keeps that in a backup and in another group.
     pub stamp: Timestamp,
+    /// Whether it is from a backup or a member's own disk, and not from a call to this node or group.
+    pub is_copy: bool,
     pub item: Item,
 }
 
@@ -231,6 +236,18 @@ impl Removal {
 }
 
 impl Row {
+    /// The index of the call to this node or its group that made it, or 0 if none did.
+    pub fn call_index(&self) -> u64 {
+        if self.is_copy { 0 } else { self.judged_at + 1 }
+    }
+
+    /// Its `armed` record as it fires, given [its index](super::table::Table::index_of).
+    pub fn fired(&self, armed: &Armed, arming: Arming, index: u64) -> Fired {
+        let mut fired = armed.fired(arming, self.stamp, index);
+        fired.fuse.call_index = index.min(self.call_index());
+        fired
+    }
+
     pub fn into_stamped(self) -> Stamped {
         Stamped(self.item, Some(self.stamp))
     }
@@ -298,14 +315,15 @@ impl Codec for Stamped {
 
 impl Codec for Row {
     fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-        self.item.write(Some(self.stamp), bytes.u64(self.serial).u64(self.judged_at))
+        let origin = self.judged_at | if self.is_copy { IS_COPY } else { 0 };
+        self.item.write(Some(self.stamp), bytes.u64(self.serial).u64(origin))
     }
 
     /// One without a stamp counts as the last call of the millisecond that its serial shows.
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let ((serial, judged_at), Stamped(item, stamp)): ((u64, _), _) = Codec::read(reader)?;
+        let ((serial, origin), Stamped(item, stamp)): ((u64, u64), _) = Codec::read(reader)?;
         let stamp = stamp.unwrap_or(Timestamp(serial / SERIALS_PER_MS * 1_000 + 999));
-        Ok(Self { serial, judged_at, stamp, item })
+        Ok(Self { serial, judged_at: origin & !IS_COPY, stamp, is_copy: origin >= IS_COPY, item })
     }
 }
 

@@ -90,7 +90,7 @@ fn fire_if_due(
         return None;
     }
     let start = armed.ladder.map(|_| count_start((&arming, armed), cx.pool, &chain));
-    let mut fired = armed.fired(arming, row.stamp, row.judged_at + 1);
+    let mut fired = row.fired(armed, arming, row.judged_at + 1);
     fired.fuse.start = start.unwrap_or_default();
     let standing = fired.standing(reconciler, cx).ok()?;
     if standing == Standing::Needed {

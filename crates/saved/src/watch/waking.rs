@@ -143,7 +143,7 @@ impl Waking {
             .filter(|block| block.height > 0 && block.is_in(cx.chain))
             .is_some_and(|block| self.buried_at(block) <= cx.agreed_height)
             && !arming.missing_parents(cx.pool, cx.chain).is_empty();
-        let fired = armed.fired(arming, row.stamp, table.index_of(slot, &row));
+        let fired = row.fired(armed, arming, table.index_of(slot, &row));
         let ending = match fired.standing(reconciler, cx).ok()? {
             _ if is_buried => Some(Ending::Buried),
             Standing::Ended(ending) => Some(ending),
@@ -181,7 +181,7 @@ impl Waking {
         if is_needless((slot, &row), parts.table, records)? {
             return Ok(());
         }
-        let mut fired = armed.fired(arming.clone(), row.stamp, parts.table.index_of(slot, &row));
+        let mut fired = row.fired(armed, arming.clone(), parts.table.index_of(slot, &row));
         let missing = arming.missing_parents(cx.pool, chain);
         let is_closed = !missing.is_empty() && self.follow_funding((slot, &row), parts, cx);
         if !is_closed {

@@ -82,7 +82,8 @@ pub(super) const METHODS: &[Method] = &[
             "package",
             Kind::Object,
             "an entry of `listpackages`, or only its `record`. After all of a snapshot's entries, \
-             `{restored: store}` tells the node that it has had them",
+             `{restored: store}` tells the node that it has had them. With `fork: POSITION` in an \
+             entry, the calls that this store took after that position count as later than it",
         )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
                  `superseded` if it has a later package that ends it, or `buried` if it has ended \
@@ -209,7 +210,7 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     struct Imported {
         outcome: &'static str,
     }
-    let Exported(bytes) = match args.required("package") {
+    let Exported { bytes, fork } = match args.required("package") {
         Err(_) if let Ok(restored) = args.required::<Restored>("package") => {
             return Ok(Plan::task(async |backend| {
                 restored.note(&backend).await?;
@@ -221,9 +222,11 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     let call = match Ancestor::decode(&bytes) {
         Some(ancestor) => Call::ImportAncestor(ancestor.map_err(not_a_record)?),
         None if let Some(change) = WatchChange::import(&bytes) => {
-            Call::Watch(change.map_err(not_a_record)?)
+            Call::Watch(change.map_err(not_a_record)?.forked_at(fork))
         }
-        None => Call::Import(Box::new(Import::decode(&bytes).map_err(not_a_record)?)),
+        None => {
+            Call::Import(Box::new(Import::decode(&bytes).map_err(not_a_record)?.forked_at(fork)))
+        }
     };
     Ok(Plan::submit(call, |reply| match reply {
         Reply::Saved(SavedReply::Imported(outcome)) => {
@@ -428,8 +431,11 @@ impl FromArg for Options {
     }
 }
 
-/// The `record` of an entry.
-struct Exported(Vec<u8>);
+/// The `record` of an entry, and its `fork`.
+struct Exported {
+    bytes: Vec<u8>,
+    fork: Option<u64>,
+}
 
 impl FromArg for Exported {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
@@ -437,13 +443,15 @@ impl FromArg for Exported {
         struct Listed<'a> {
             #[serde(borrow)]
             record: &'a RawValue,
+            fork: Option<u64>,
         }
         // The parser's error for a string would quote all of it.
         let listed =
             json.get().starts_with('{').then(|| serde_json::from_str::<Listed>(json.get()).ok());
-        let record = listed.flatten().map_or(json, |listed| listed.record);
+        let Listed { record, fork } =
+            listed.flatten().unwrap_or(Listed { record: json, fork: None });
         let bytes = faster_hex::hex_decode_vec(String::from_arg(record)?.as_bytes());
-        bytes.map(Self).map_err(|_| not_a_record("not hexadecimal"))
+        bytes.map(|bytes| Self { bytes, fork }).map_err(|_| not_a_record("not hexadecimal"))
     }
 }
 

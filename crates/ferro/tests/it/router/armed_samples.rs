@@ -9,6 +9,8 @@ use super::*;
 use crate::samples::{packages, state, unpack};
 
 const SAMPLE: &str = "5c6418f6-armed";
+/// The same calls, in the first form of `ferro data 2`.
+const STAMPED: &str = "6cbef27b-armed";
 const FLAGS: &str = "--nodes 5 --builders 1 --group 3";
 
 #[derive(Deserialize)]
@@ -60,27 +62,33 @@ fn check(network: &Network, nodes: &[Node], stored: &Stored) {
 
 #[test]
 fn a_lone_node_of_5c6418f6_keeps_its_armed_records_and_watches() {
-    let (dir, Expected { lone, .. }) = unpack(SAMPLE);
-    let network = Network::continue_in(dir, FLAGS);
-    check(&network, &network[1..2], &lone);
+    for sample in [SAMPLE, STAMPED] {
+        let (dir, Expected { lone, .. }) = unpack(sample);
+        let network = Network::continue_in(dir, FLAGS);
+        check(&network, &network[1..2], &lone);
+    }
 }
 
 #[test]
 fn a_group_of_5c6418f6_keeps_them_and_refills_an_empty_member() {
-    let (dir, Expected { group, .. }) = unpack(SAMPLE);
-    fs::remove_dir_all(dir.path().join("relay-4/data")).unwrap();
-    let network = Network::continue_in(dir, FLAGS);
-    check(&network, &network[2..], &group);
+    for sample in [SAMPLE, STAMPED] {
+        let (dir, Expected { group, .. }) = unpack(sample);
+        fs::remove_dir_all(dir.path().join("relay-4/data")).unwrap();
+        let network = Network::continue_in(dir, FLAGS);
+        check(&network, &network[2..], &group);
+    }
 }
 
 #[test]
 fn a_backup_of_5c6418f6_restores_them() {
-    let (dir, Expected { lone, .. }) = unpack(SAMPLE);
-    fs::remove_dir_all(dir.path().join("relay-1/data")).unwrap();
-    let network = Network::continue_in(dir, FLAGS);
-    network.until_all("the tip", |node| node.answers() && node.tip() == network[0].tip());
-    packages(&network, &["restore"], "backup.jsonl");
-    check(&network, &network[1..2], &lone);
+    for sample in [SAMPLE, STAMPED] {
+        let (dir, Expected { lone, .. }) = unpack(sample);
+        fs::remove_dir_all(dir.path().join("relay-1/data")).unwrap();
+        let network = Network::continue_in(dir, FLAGS);
+        network.until_all("the tip", |node| node.answers() && node.tip() == network[0].tip());
+        packages(&network, &["restore"], "backup.jsonl");
+        check(&network, &network[1..2], &lone);
+    }
 }
 
 #[test]

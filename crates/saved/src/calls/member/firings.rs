@@ -12,6 +12,7 @@ use crate::Import;
 use crate::calls::Calls;
 use crate::context::Context;
 use crate::reconciler::Reconciler;
+use crate::transfer::Fork;
 
 impl Calls {
     /// Proposes the fired records that have any of these subjects. Returns whether one is on its way to the log.
@@ -33,7 +34,11 @@ impl Calls {
                 && let Ok(mut body) = reconciler.records.read(slot)
             {
                 body.replaces.clear();
-                let import = Import { body, record_state: reconciler.record_state(slot, cx.chain) };
+                let import = Import {
+                    body,
+                    record_state: reconciler.record_state(slot, cx.chain),
+                    fork: Fork::NONE,
+                };
                 let draft = self.adopt(import, true, reconciler, cx);
                 let propose = |it| self.propose_draft(it, Some(serial), None, reconciler, cx);
                 is_on_its_way |= draft.and_then(propose).is_ok();

@@ -28,6 +28,7 @@ use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
+use crate::transfer::Fork;
 use crate::{CallId, Import, Reply, StorageError};
 
 /// One request has at most this many records, and so many take the pace: 12,800 a second.
@@ -203,7 +204,8 @@ impl Calls {
             self.member.adoption.in_line += 1;
             body.record.is_verified &= !cx.is_builder;
             let submitter = body.record.submitter;
-            let request = Request::Import(Box::new(Import { body, record_state }));
+            let request =
+                Request::Import(Box::new(Import { body, record_state, fork: Fork::NONE }));
             let footprint = self.footprint(&request);
             let (id, position) = (CallId(0), Position::default());
             // The member that has parked it has let it in already.
@@ -217,23 +219,22 @@ impl Calls {
     /// The leader's draft of a parked or imported record.
     pub(super) fn adopt(
         &mut self,
-        Import { mut body, record_state }: Import,
+        import: Import,
         is_parked: bool,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<PendingRecord, Stop> {
         let stop = |outcome| Err(Reply::Imported(outcome).into());
-        if body.record.after.is_none() {
-            let survey = if is_parked { import::survey_own } else { import::survey };
-            let survey = survey((&body.record, record_state), reconciler, cx)?;
-            return import::draft(
-                Import { body, record_state },
-                &survey,
-                is_parked,
-                reconciler,
-                cx,
-            );
+        if import.body.record.after.is_none() {
+            let survey = match is_parked {
+                true => {
+                    import::survey_own((&import.body.record, import.record_state), reconciler, cx)?
+                }
+                false => import::survey(&import, reconciler, cx)?,
+            };
+            return import::draft(import, &survey, is_parked, reconciler, cx);
         }
+        let Import { mut body, record_state, fork } = import;
         let survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
             Ruling::Known => return stop(ImportOutcome::Known),
@@ -251,7 +252,7 @@ impl Calls {
         if !body.record.is_remainder {
             rise_above_kin(&mut body.record, catalog);
         }
-        import::draft(Import { body, record_state }, &survey, is_parked, reconciler, cx)
+        import::draft(Import { body, record_state, fork }, &survey, is_parked, reconciler, cx)
     }
 
     /// Returns a parked record if it is still to be adopted, and otherwise drops it.

@@ -2,6 +2,7 @@
 
 mod deadlines;
 mod endings;
+mod forks;
 mod losses;
 mod orders;
 mod repeats;
@@ -85,10 +86,18 @@ impl Rig {
     }
 
     pub(super) fn restore(&mut self, backup: &[Vec<u8>]) {
+        self.restore_at(None, backup);
+    }
+
+    fn restore_at(&mut self, fork: Option<u64>, backup: &[Vec<u8>]) {
         for bytes in backup {
             match WatchChange::import(bytes) {
-                Some(change) => self.change(change.unwrap()),
-                None => _ = self.answer(Request::Import(Box::new(Import::decode(bytes).unwrap()))),
+                Some(change) => self.change(change.unwrap().forked_at(fork)),
+                None => {
+                    _ = self.answer(Request::Import(Box::new(
+                        Import::decode(bytes).unwrap().forked_at(fork),
+                    )))
+                }
             }
         }
         self.finish();

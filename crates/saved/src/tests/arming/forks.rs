@@ -1,0 +1,164 @@
+//! A backup that meets what its store has done since a loss, whatever the clocks say.
+
+use super::*;
+use crate::LadderSubmission;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+/// Two lone nodes, and two leaders, that have had the same calls. The second plays an old disk of the first.
+fn twins(calls: impl Fn(&mut Rig)) -> [[Rig; 2]; 2] {
+    let mut pairs = [[rig(), rig()], [Rig::leader(), Rig::leader()]];
+    pairs.as_flattened_mut().iter_mut().for_each(calls);
+    pairs
+}
+
+fn submitted(arming: Arming, deadline_height: u32) -> Request {
+    let (parents, (children, _)) = (arming.txs, arming.ladder.unwrap());
+    Request::Ladder(LadderSubmission { parents, children, deadline_height })
+}
+
+fn of_channel(rung: impl Fn(u64) -> TxBuilder) -> Arming {
+    Arming { funding: Some(coin(0).outpoint), ..ladder(rung, 500) }
+}
+
+impl Rig {
+    fn mine_the_cheat(&mut self) {
+        assert!(self.relay(&[&cheat()]));
+        self.mine(&[&cheat()]);
+        self.finish();
+    }
+
+    /// The state of `tx`, which must be the same after a restart and in the next backup.
+    fn lasting_state(&mut self, tx: &Tx) -> Option<PackageState> {
+        let (state, mut next) = (self.state(tx), Rig { now: self.now + 9 * HOUR, ..rig() });
+        self.restart();
+        self.finish();
+        next.restore(&self.backup());
+        assert_eq!((self.state(tx), next.state(tx).is_some()), (state, state.is_some()));
+        state
+    }
+}
+
+#[test]
+fn calls_after_a_loss_follow_a_backup_whose_clock_was_fast() {
+    let (tx, payment) = (justice(2_000).build(), spend(&[coin(5)], 900).build());
+    let add = |rig: &mut Rig| {
+        rig.arm(package(&tx));
+        rig.change(watch());
+        rig.answer(lone(&payment));
+    };
+    let remove = |rig: &mut Rig, is_by_txid| {
+        add(rig);
+        match is_by_txid {
+            true => _ = rig.answer(Request::Abandon(tx.txid())),
+            false => rig.change(disarm()),
+        }
+        rig.change(unwatch());
+        rig.answer(Request::Abandon(payment.txid()));
+    };
+    for (fork, delay) in [(Some(0), 2 * HOUR), (None, Duration::ZERO)] {
+        for (is_kept, is_by_txid) in [(true, true), (true, false), (false, true), (false, false)] {
+            for [mut fast, mut new] in twins(|_| {}) {
+                fast.skew = HOUR / 12;
+                let [adding, removing] =
+                    if is_kept { [&mut new, &mut fast] } else { [&mut fast, &mut new] };
+                add(adding);
+                remove(removing, is_by_txid);
+                new.skew = delay;
+                new.restore_at(fork, &fast.backup());
+                let states = [&tx, &payment].map(|tx| new.lasting_state(tx).is_some());
+                let rows = usize::from(is_kept);
+                assert_eq!((states, new.rows()), ([is_kept; 2], (rows, rows)), "{fork:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_takes_every_change_of_its_later_backup() {
+    let rung = |number| move |fee_sat| spend(&[coin(number)], fee_sat);
+    let [resent, abandoned, bumped] = [1, 2, 3].map(|number| rung(number)(1_000).build());
+    let (bump, tx) = (rung(3)(1_500).build(), justice(2_000).build());
+    for skew in [Duration::ZERO, HOUR] {
+        for [mut home, mut old] in twins(|rig| {
+            rig.answer(lone(&resent));
+            rig.answer(Request::Abandon(resent.txid()));
+            (2..5).for_each(|number| _ = rig.answer(submitted(ladder(rung(number), 0), 500)));
+            rig.arm(package(&tx));
+        }) {
+            home.skew = skew;
+            let hurry = submitted(ladder(rung(4), 0), 6);
+            for call in [lone(&resent), lone(&bump), Request::Abandon(abandoned.txid()), hurry] {
+                home.answer(call);
+            }
+            home.change(disarm());
+            old.now = home.now;
+            // With right clocks it needs no fork.
+            old.restore_at((!skew.is_zero()).then(|| old.saved.highest_index()), &home.backup());
+            let states = [&resent, &bump, &abandoned, &bumped, &tx].map(|tx| old.lasting_state(tx));
+            assert_eq!(states, [Some(Pooled), Some(Pooled), None, None, None]);
+            assert_eq!(old.saved.nearest_deadline(), Some(6));
+        }
+    }
+}
+
+#[test]
+fn a_channel_s_tombstone_ends_what_has_fired_after_it_and_nothing_that_fired_before() {
+    let first = justice(1_000).build();
+    for (had_fired, is_reversed) in [(false, false), (true, false), (true, true)] {
+        for [mut home, mut old] in twins(|rig| rig.arm(of_channel(justice))) {
+            // The stamp of that firing is above the tombstone's.
+            home.skew = HOUR;
+            had_fired.then(|| home.mine_the_cheat());
+            home.skew = Duration::ZERO;
+            home.restart();
+            home.log.is_some().then(|| home.lead(true));
+            home.change(disarm());
+            let mut backup = home.backup();
+            is_reversed.then(|| backup.reverse());
+            old.now = home.now;
+            old.mine_the_cheat();
+            for mut rig in [home, old] {
+                rig.restore(&backup);
+                assert_eq!(rig.lasting_state(&first), had_fired.then_some(Pooled));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_channel_s_tombstone_spares_the_firing_of_a_later_arming() {
+    for skew in [Duration::ZERO, HOUR] {
+        for [mut home, mut new] in twins(|_| {}) {
+            home.skew = skew;
+            home.change(disarm());
+            new.now = home.now;
+            new.arm(of_channel(justice));
+            new.skew = 2 * HOUR;
+            new.mine_the_cheat();
+            new.restore_at((!skew.is_zero()).then_some(0), &home.backup());
+            assert_eq!(new.lasting_state(&justice(1_000).build()), Some(Pooled));
+        }
+    }
+}
+
+#[test]
+fn a_restored_bump_ends_a_second_firing_although_it_leaves_out_the_fee_coin() {
+    let funded = |fee_sat| spend(&[Utxo::of(&cheat(), 0), coin(1)], fee_sat).lock_time(2);
+    for (is_awaited, had_fired) in [(true, true), (true, false), (false, true)] {
+        for [mut home, mut old] in twins(|rig| {
+            is_awaited.then(|| rig.arm(of_channel(funded)));
+            rig.mine_the_cheat();
+            (!is_awaited).then(|| rig.arm(of_channel(funded)));
+        }) {
+            had_fired.then(|| home.mine(&[]));
+            home.finish();
+            home.answer(lone(&justice(9_500).build()));
+            old.now = home.now + HOUR;
+            old.mine(&[]);
+            old.finish();
+            old.restore(&home.backup());
+            assert_eq!(old.lasting_state(&funded(1_000).build()), None, "{is_awaited} {had_fired}");
+        }
+    }
+}
