@@ -82,13 +82,6 @@ impl Accepted {
         resolved: &Resolved,
         proposal: Option<&Proposal>,
     ) -> Self {
-        let skipped = |tx: &Tx| Member {
-            standing: MemberOutcome::Confirmed,
-            fee_sat: 0,
-            vsize: tx.vsize(),
-            chunk_feerate: None,
-            chunk_mates: TxSet::EMPTY,
-        };
         let members = txs.iter().map(skipped).collect();
         let mut accepted = Self { members, replaced: Vec::new(), replacement: None };
         for twin in &resolved.pooled {
@@ -109,6 +102,17 @@ impl Accepted {
             accepted.add_proposal(pool, resolved, proposal);
         }
         accepted
+    }
+
+    /// The answer for all of `txs`, of which only these were `judged`, since the rest are confirmed.
+    pub(super) fn among(self, txs: &[Tx], judged: TxSet) -> Self {
+        let positions = Vec::from_iter(judged.iter());
+        let mut members: SmallVec<_> = txs.iter().map(skipped).collect();
+        for (member, &position) in self.members.iter().zip(&positions) {
+            let chunk_mates = member.chunk_mates.iter().map(|at| positions[at]).collect();
+            members[position] = Member { chunk_mates, ..*member };
+        }
+        Self { members, ..self }
     }
 
     fn add_proposal(&mut self, pool: &Pool, resolved: &Resolved, proposal: &Proposal) {
@@ -149,5 +153,15 @@ impl Accepted {
                 fee_gain_sat: new_fee_sat(proposal) - proposal.conflict_fee_sat,
                 bytes: proposal.bytes,
             });
+    }
+}
+
+fn skipped(tx: &Tx) -> Member {
+    Member {
+        standing: MemberOutcome::Confirmed,
+        fee_sat: 0,
+        vsize: tx.vsize(),
+        chunk_feerate: None,
+        chunk_mates: TxSet::EMPTY,
     }
 }

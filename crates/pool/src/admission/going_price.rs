@@ -64,16 +64,42 @@ impl Pool {
         options: Options,
         own_way: impl Fn(&mut Self, &[Tx], &dyn ChainView, Options) -> Result<Accepted, Refusal>,
     ) -> Result<BidAccepted, Refusal> {
+        if let Some(kept) = self.without_confirmed(bid, chain) {
+            let txs = Vec::from_iter(kept.iter().map(|at| bid.txs[at].clone()));
+            let verdict = self.judge_bid(Bid { txs: &txs, ..bid }, chain, options, own_way)?;
+            return Ok(BidAccepted { accepted: verdict.accepted.among(bid.txs, kept), ..verdict });
+        }
         let options = Options { own_txs: Some(bid.txs.len()), ..options };
         let ancestors = bid.true_ancestors();
         // A cheap sibling must not hold back a child that pays for its ancestors by itself.
         match self.judge_both_ways(Bid { ancestors: &ancestors, ..bid }, chain, options, &own_way) {
-            Err(refusal) if refusal.reason.is_fee() && ancestors.len() < bid.ancestors.len() => {
+            Err(mut refusal)
+                if refusal.reason.is_fee() && ancestors.len() < bid.ancestors.len() =>
+            {
+                // A quote is for a bump, which would lose the descendants.
+                let lasting = bid.without_descendants();
+                if (ancestors.len() + 1..bid.ancestors.len()).contains(&lasting.len()) {
+                    let bid = Bid { ancestors: &lasting, ..bid };
+                    match self.judge_both_ways(bid, chain, options, &own_way) {
+                        Err(other) => refusal = nearer_miss(refusal, other),
+                        accepted => return accepted,
+                    }
+                }
                 self.judge_both_ways(bid, chain, options, &own_way)
                     .map_err(|other| nearer_miss(refusal, other))
             }
             verdict => verdict,
         }
+    }
+
+    /// The members to judge, if confirmed ones would leave the ancestors no room. Those that join others stay.
+    fn without_confirmed(&self, bid: Bid<'_>, chain: &dyn ChainView) -> Option<TxSet> {
+        if bid.txs.len() + bid.ancestors.len() <= self.limits.package_txs {
+            return None;
+        }
+        let package = Package::new(bid.txs, &self.limits).ok()?;
+        let kept = package.joined_without(|tx| chain.confirmed_height(&tx.txid()).is_some());
+        (kept.len() < bid.txs.len()).then_some(kept)
     }
 
     fn judge_both_ways(
@@ -89,7 +115,7 @@ impl Pool {
             Err(refusal) => refusal,
         };
         let Some(going_price) = bid.going_price else { return Err(refusal) };
-        let package = Package::new(&txs, &self.limits)?;
+        let package = Package::with_ancestors(&txs, options.own_txs, &self.limits)?;
         // When the pool is over its cap, any refusal may come from the eviction that admission
         // would start with. Judging by the going price evicts nothing, so it may still pass.
         if !refusal.reason.is_fee() && self.vbytes() <= self.limits.max_vbytes {
@@ -128,9 +154,11 @@ impl Pool {
         }
         // A fault of shape that the ancestors cause is named as it would be if they were pooled.
         Package::new(bid.txs, &self.limits)?;
-        let Err(refusal) = Package::new(&txs, &self.limits) else { return Ok(txs) };
+        let Err(refusal) = Package::with_ancestors(&txs, Some(bid.txs.len()), &self.limits) else {
+            return Ok(txs);
+        };
         let reason = match refusal.reason {
-            Reason::PackageTooManyTransactions | Reason::PackageTooLarge => Reason::TooLargeCluster,
+            Reason::PackageTooManyTransactions => Reason::TooLargeCluster,
             Reason::ConflictInPackage => Reason::SpendsConflict,
             reason => reason,
         };
@@ -139,6 +167,18 @@ impl Pool {
 }
 
 impl Bid<'_> {
+    /// Those of `ancestors` that descend from no childless member.
+    fn without_descendants(&self) -> Vec<Tx> {
+        let spends = |tx: &Tx, txid: Txid| tx.outpoints().any(|coin| coin.txid == txid);
+        let is_childless = |txid: &Txid| !self.txs.iter().any(|tx| spends(tx, *txid));
+        let mut lost = Vec::from_iter(self.txs.iter().map(Tx::txid).filter(is_childless));
+        let mut others = self.ancestors.to_vec();
+        while let Some(txid) = lost.pop() {
+            lost.extend(others.extract_if(.., |tx| spends(tx, txid)).map(|tx| tx.txid()));
+        }
+        others
+    }
+
     /// Those of `ancestors` that are no siblings, in their order.
     fn true_ancestors(&self) -> Vec<Tx> {
         let mut others: BTreeMap<Txid, &Tx> =

@@ -96,7 +96,7 @@ impl Pool {
         chain: &dyn ChainView,
         options: Options,
     ) -> Result<Accepted, Refusal> {
-        let package = Package::new(txs, &self.limits)?;
+        let package = Package::with_ancestors(txs, options.own_txs, &self.limits)?;
         let plan = self.judge(&package, chain, options, self.present())?;
         Ok(Accepted::new(self, txs, &plan.resolved, plan.proposal.as_ref()))
     }
@@ -141,7 +141,7 @@ impl Pool {
         options: Options,
         cause: AddCause,
     ) -> Result<Accepted, Refusal> {
-        let package = Package::new(txs, &self.limits)?;
+        let package = Package::with_ancestors(txs, options.own_txs, &self.limits)?;
         let plan = self.judge(&package, chain, options, self.present())?;
         Ok(self.carry_out(txs, plan, (options.unix_s, chain.tip().height), cause))
     }

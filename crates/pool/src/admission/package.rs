@@ -18,18 +18,24 @@ pub struct Package<'a> {
 
 impl<'a> Package<'a> {
     pub fn new(txs: &'a [Tx], limits: &Limits) -> Result<Self, Refusal> {
+        Self::with_ancestors(txs, None, limits)
+    }
+
+    /// The same if only the first `own_txs` are the sender's. The sizes of the rest count only in their clusters.
+    pub fn with_ancestors(
+        txs: &'a [Tx],
+        own_txs: Option<usize>,
+        limits: &Limits,
+    ) -> Result<Self, Refusal> {
         let mut package = Self { txs, order: smallvec![0], with_children: TxSet::EMPTY };
         // A lone transaction that is too large is refused as a transaction.
         if txs.len() == 1 {
             return Ok(package);
         }
-        check_size(txs, limits)?;
+        check_size(txs, own_txs.unwrap_or(txs.len()), limits)?;
         check_distinct(txs)?;
-        let parents_of = |tx: &Tx| -> TxSet {
-            tx.outpoints().filter_map(|outpoint| package.position_of(&outpoint.txid)).collect()
-        };
-        let parents: SmallVec<[TxSet; 4]> = txs.iter().map(parents_of).collect();
-        if !is_connected(&parents) {
+        let parents = package.parents();
+        if !is_connected(&parents, TxSet::below(txs.len())) {
             let detail = "the transactions are not all joined by spends";
             return Err(Refusal::new(Reason::PackageNotConnected, detail));
         }
@@ -51,9 +57,26 @@ impl<'a> Package<'a> {
     pub fn vbytes(&self) -> u64 {
         total_vbytes(self.txs)
     }
+
+    /// What is left once each spare member is gone that does not hold the others together.
+    pub fn joined_without(&self, is_spare: impl Fn(&Tx) -> bool) -> TxSet {
+        let parents = self.parents();
+        let spare = self.order.iter().filter(|at| is_spare(&self.txs[**at]));
+        spare.fold(TxSet::below(self.txs.len()), |kept, &at| {
+            let rest = kept - TxSet::single(at);
+            if is_connected(&parents, rest) { rest } else { kept }
+        })
+    }
+
+    fn parents(&self) -> SmallVec<[TxSet; 4]> {
+        let parents_of = |tx: &Tx| -> TxSet {
+            tx.outpoints().filter_map(|outpoint| self.position_of(&outpoint.txid)).collect()
+        };
+        self.txs.iter().map(parents_of).collect()
+    }
 }
 
-fn check_size(txs: &[Tx], limits: &Limits) -> Result<(), Refusal> {
+fn check_size(txs: &[Tx], own_txs: usize, limits: &Limits) -> Result<(), Refusal> {
     if txs.is_empty() {
         return Err(Refusal::new(Reason::PackageNotConnected, "the package is empty"));
     }
@@ -61,8 +84,8 @@ fn check_size(txs: &[Tx], limits: &Limits) -> Result<(), Refusal> {
         let detail = format!("it has {} transactions, over {}", txs.len(), limits.package_txs);
         return Err(Refusal::new(Reason::PackageTooManyTransactions, detail));
     }
-    let vbytes = total_vbytes(txs);
-    if vbytes > limits.package_vbytes.into() {
+    let vbytes = total_vbytes(&txs[..own_txs]);
+    if own_txs > 1 && vbytes > limits.package_vbytes.into() {
         let detail = format!("it has {vbytes} vbytes, over {}", limits.package_vbytes);
         return Err(Refusal::new(Reason::PackageTooLarge, detail));
     }
@@ -91,18 +114,18 @@ fn check_distinct(txs: &[Tx]) -> Result<(), Refusal> {
     }
 }
 
-fn is_connected(parents: &[TxSet]) -> bool {
-    let mut reached = TxSet::single(0);
+fn is_connected(parents: &[TxSet], members: TxSet) -> bool {
+    let Some(mut reached) = members.first().map(TxSet::single) else { return false };
     loop {
         let before = reached;
-        for (position, &parents) in parents.iter().enumerate() {
-            let family = parents | TxSet::single(position);
+        for position in members.iter() {
+            let family = parents[position] & members | TxSet::single(position);
             if family.overlaps(reached) {
                 reached |= family;
             }
         }
         if reached == before {
-            return reached.len() == parents.len();
+            return reached == members;
         }
     }
 }
