@@ -1,15 +1,11 @@
 # builder-refuses-itself
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the independent test of delivery
 - **Cases:** `builder_takes_its_own_lighter_witness_after_a_reorganization`
-- **Tests:** none
-
-## Known issue
-
-After a reorganization a builder can leave its own wallet's package out, and list itself as refusing it.
+- **Tests:** `a_builder_takes_its_own_witness_although_a_heavier_twin_came_first`, `a_builder_takes_its_own_witness_back_when_a_twin_s_block_is_undone`, `builder_takes_its_own_lighter_witness_after_a_reorganization`
 
 ## How it showed
 
@@ -20,3 +16,13 @@ After a reorganization a builder can leave its own wallet's package out, and lis
 ## Cause
 
 A record counts as pooled by its txids, and is then not offered (`crates/saved/src/reconciler/mod.rs:220`). Only parcels from others get `swaps_unpaid` (`crates/relay/src/intake/judge.rs:42`). Lines are those of 5c6418f6.
+
+## Fix
+
+A builder treats its own wallet as it treats a courier. Whenever it reconciles an open record, it first [swaps in](../../crates/saved/src/offer.rs) each witness that is lighter than its pooled twin. That comes before a ladder chooses its rung, so a twin costs no climb. It also covers a twin that came first, with no reorganization.
+
+An older test had asserted the bug. It now turns the swap off, and still checks that a builder which keeps a twin does not count itself. The late ladder of `island` 35019 was not reproduced.
+
+## Cost
+
+One lookup in the pool for each transaction of a record that a builder reconciles (reasoned). The reply to a call that finds a twin still says `other-wtxid`, because the swap follows the verdict.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
-- **Tests:** `what_a_relay_has_pruned_crosses_a_ruling`, `what_is_pooled_or_confirmed_behind_such_a_relay_reaches_a_builder_that_has_ruled_it_out`, `a_stranger_s_stale_header_has_nothing_listed_and_an_old_one_is_not_asked_for`, `what_has_confirmed_behind_a_relay_that_nobody_has_dialled_crosses_a_ruling`, `payments_cross_between_builders_that_have_been_apart_for_thirty_blocks`, `a_long_branch_that_is_ruled_out_is_read_and_not_stored`, `the_pool_of_a_relay_that_nobody_has_dialled_crosses_a_ruling`
+- **Tests:** `what_a_relay_has_pruned_crosses_a_ruling`, `carriers_take_a_confirmed_package_to_a_builder_that_cannot_read_its_block`, `what_is_pooled_or_confirmed_behind_such_a_relay_reaches_a_builder_that_has_ruled_it_out`, `a_stranger_s_stale_header_has_nothing_listed_and_an_old_one_is_not_asked_for`, `what_has_confirmed_behind_a_relay_that_nobody_has_dialled_crosses_a_ruling`, `payments_cross_between_builders_that_have_been_apart_for_thirty_blocks`, `a_long_branch_that_is_ruled_out_is_read_and_not_stored`, `the_pool_of_a_relay_that_nobody_has_dialled_crosses_a_ruling`
 
 ## Known issue
 
@@ -36,6 +36,9 @@ is listed for it only while we hold one of those blocks, or if its branch is inv
 
 A stranger that serves a recent stale block which the node never saw has that judged, and the node's own side listed, once. One that shows an invalid block, which takes a ruling or a bad builder, has it listed after each of
 the next 144 blocks. Strangers that show another such branch and serve nothing can keep an honest one waiting.
+
+A node without a courier also forgot a package as soon as it had confirmed. That is cured: [carriers take it](../carrying-what-has-confirmed.md) for five more minutes, as the courier does.
+It does not help where the carrier has pruned the block. That carrier has neither the transaction nor the coins that it spent, so it cannot check a witness, and the builders would ban it for a forged one.
 
 ## Left to try
 

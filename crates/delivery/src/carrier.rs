@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::Tx;
+use ferro_chain::{DiskAllowance, Tx};
 use ferro_pool::Pool;
 use ferro_relay::intake::{Arrival, Cargo, Origin, Outcome, Verdict, receiving_ops};
 use ferro_relay::{Budget, Generations, Outbox};
@@ -46,6 +46,8 @@ const FINDING_BYTES: u64 = 9;
 const ECHO: Duration = Duration::from_millis(300);
 /// Reading and passing on a request, in the intake's operations.
 pub(crate) const REQUEST_OPS: u64 = 200;
+/// The same for finding one transaction in a block.
+const READ_OPS: u64 = 500;
 
 /// A relay's part in carrying.
 pub(crate) struct Carrier {
@@ -134,7 +136,7 @@ impl Carrier {
         };
         cx.outbox.credit(verdict.origin.link()?, paid_sat);
         let Body::Parcel(_, txs) = &mut request.body else { return None };
-        *txs = Arc::from(cx.pool.sendable(txs, false, cx.view));
+        *txs = blameless(txs, verdict.origin, cx);
         (!txs.is_empty()).then_some((request, paid_sat))
     }
 
@@ -214,6 +216,26 @@ impl Carrier {
         }
         is_echo
     }
+}
+
+/// Those of a parcel's transactions that no builder could blame us for. A builder on another branch needs the
+/// confirmed ones too, and gets the chain's copies.
+pub(crate) fn blameless(txs: &[Tx], origin: Origin, cx: &mut Context<'_>) -> Arc<[Tx]> {
+    let proven = cx.pool.sendable(txs, false, cx.view);
+    if proven.len() == txs.len() {
+        return proven.into();
+    }
+    let disk = DiskAllowance::new(cx.view);
+    let mut confirmed = |tx: &Tx| {
+        if !disk.is_left(cx.view) || cx.intake.left_ops(origin) < READ_OPS {
+            return None;
+        }
+        let copy = [cx.view.confirmed_tx(&tx.txid(), 0)?];
+        cx.intake.charge(origin, READ_OPS + receiving_ops(&copy), cx.now, cx.outbox);
+        cx.pool.sendable(&copy, true, cx.view).pop()
+    };
+    let find = |tx: &Tx| proven.iter().find(|it| it.txid() == tx.txid()).cloned();
+    txs.iter().filter_map(|tx| find(tx).or_else(|| confirmed(tx))).collect()
 }
 
 /// Gives a wide request to each wanted builder that has a link. The one whose turn it is is to reach the rest.

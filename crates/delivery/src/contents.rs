@@ -54,9 +54,10 @@ impl Contents {
         parcel_cost_bytes(self.iter())
     }
 
-    /// Only a deep reorganization makes a package that fits no message, and no pool would take it whole.
-    pub(super) fn fits(&self) -> bool {
-        self.iter().count() <= MAX_PARCEL_TXS && self.cost_bytes() <= MAX_REQUEST_BYTES
+    /// Whether it can be sent as one message.
+    pub fn fits(&self) -> bool {
+        (1..=MAX_PARCEL_TXS).contains(&self.iter().count())
+            && self.cost_bytes() <= MAX_REQUEST_BYTES
     }
 
     /// What it takes of its link's line at a builder.

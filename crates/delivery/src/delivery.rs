@@ -101,6 +101,13 @@ impl Delivery {
         hidden_until
     }
 
+    /// Offers what our chain has settled to each builder, until that has answered. A payment's source stays hidden.
+    pub fn resend(&mut self, id: ParcelId, contents: Contents, is_package: bool, cx: &Context<'_>) {
+        if self.asks_builders() {
+            self.sender.resend(id, contents, is_package, cx);
+        }
+    }
+
     /// Our pool has taken a parcel back, so the builders that refuse it may too.
     pub fn retry(&mut self, id: ParcelId, now: Moment) {
         self.sender.retry(id);
@@ -115,7 +122,7 @@ impl Delivery {
         self.sender.forget(id);
     }
 
-    /// The same for one that has confirmed on our chain. The courier still takes it to the builders that have
+    /// The same for one that has confirmed on our chain. It still goes to the builders that have
     /// not answered: one may be on another branch, and would otherwise get it only along with our whole block.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
         self.sender.handle_confirmed(id, now);
@@ -206,6 +213,9 @@ impl Delivery {
     /// Takes a builder's newest heartbeat, by whatever way it came.
     pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat, now: Moment) {
         self.sender.handle_beat(builder, beat, now);
+        if let Some(exchange) = &mut self.endpoint.exchange {
+            exchange.mesh.handle_beat(builder, &beat.status);
+        }
     }
 
     /// A peer has sent a heartbeat, new or not. Builders keep their couriers' links to each other for passing on.
@@ -270,6 +280,16 @@ impl Delivery {
     /// The next package with new answers, and the builders whose refusals of it wait for their heartbeats.
     pub fn poll_tally(&mut self, tip_height: u32, now: Moment) -> Option<(Tally, BuilderSet)> {
         self.sender.poll_tally(tip_height, now)
+    }
+
+    /// Whether no later answer has overtaken this news.
+    pub fn bears_out(&self, news: &News, now: Moment) -> bool {
+        match &news.refusal {
+            Some((builder, _)) => {
+                self.refusals(news.id, now).iter().any(|it| it.builder == *builder)
+            }
+            None => self.sender.delivery(news.id, now).is_some(),
+        }
     }
 
     /// What the builders have said about a parcel, as far as that still counts.

@@ -36,8 +36,11 @@ pub(crate) struct Parcel {
     pub is_in_herd: bool,
     /// Whether its wallet has been told that it is delivered.
     pub is_told: bool,
-    /// Then it is kept only until the `direct` builders have answered.
+    /// Then it is kept only until each builder has given its last answer. These have.
     pub is_confirmed: bool,
+    pub done: BuilderSet,
+    /// How often it has been sent only for a quote, and the round before which that is not done again.
+    pub quote_tries: (u8, u64),
     /// The builders that the courier may show it to.
     pub direct: BuilderSet,
     /// What it pays, which is more than its id says once a cheap ancestor has confirmed.

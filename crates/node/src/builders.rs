@@ -47,7 +47,13 @@ pub(crate) fn holders(
 ) -> Builders {
     let me = cx.peers.membership();
     let total = me.network.builders.len();
-    let asked = delivery.asks_builders() && status.state != PackageState::Armed;
+    let asked = delivery.asks_builders()
+        && match status.state {
+            PackageState::Armed => false,
+            PackageState::Confirmed | PackageState::Conflicted => true,
+            // Only a parcel with all of the record brings answers. A sole builder needs none.
+            _ => parcel.is_some() || me.network.builders == [me.id],
+        };
     let mut holding = parcel.map_or(0, |id| delivery.receipts(id, cx.clock.now).holding);
     let refusing = parcel.map(|id| delivery.refusals(id, cx.clock.now)).unwrap_or_default();
     // A confirmed package is not asked after. Whoever's tip leads back to its block has it.

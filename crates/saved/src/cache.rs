@@ -49,6 +49,15 @@ pub enum Effect {
         /// Whether it has yet to leave this node.
         is_new: bool,
     },
+    /// Offer this to each builder until it has answered, although our chain may have settled it.
+    Resend {
+        /// Its name in delivery.
+        id: ParcelId,
+        /// Its transactions.
+        contents: Contents,
+        /// Otherwise it is a payment.
+        is_package: bool,
+    },
     /// Our pool has taken this package back, so the builders that refuse it may too.
     Retry(ParcelId),
     /// Stop looking after this package.
@@ -114,14 +123,23 @@ impl Shown {
         let is_left_out = |txid: &Txid| sent.iter().all(|tx| tx.txid() != *txid);
         let is_partial = sent.len() < txs.len() && childless(txs).iter().any(is_left_out);
         // With them the builders would refuse it as one package, although they take each part.
-        if sent.len() + joints.len() > cx.pool.limits().package_txs {
+        let (limits, all) = (cx.pool.limits(), sent.iter().chain(&joints));
+        if all.clone().count() > limits.package_txs
+            || all.map(Tx::vsize).sum::<u32>() > limits.package_vbytes
+        {
             joints.clear();
         }
         Self { record, rung, txs: sent.into(), joints: joints.into(), is_partial }
     }
 
+    /// Its members always fit a message. If their ancestors do not, those must reach the builders by themselves.
     fn contents(&self) -> Contents {
-        Contents { txs: self.txs.clone(), joints: self.joints.clone() }
+        let whole = Contents { txs: self.txs.clone(), joints: self.joints.clone() };
+        if whole.fits() {
+            return whole;
+        }
+        let is_member = |tx: &&Tx| self.record.txids(self.rung).any(|txid| txid == tx.txid());
+        Contents { txs: self.txs.iter().filter(is_member).cloned().collect(), ..whole }
     }
 }
 
@@ -233,11 +251,10 @@ impl Cache {
         self.effects.extend(parcel.map(Effect::Confirmed));
     }
 
-    /// Has the courier offer this to each builder until it has answered, whatever is held of the record.
+    /// Has this offered to each builder until it has answered, whatever is held of the record.
     pub(super) fn offer_once(&mut self, shown: &Shown) {
-        let id = self.new_parcel(shown);
-        let keep = Effect::Package { id, contents: shown.contents(), is_new: false };
-        self.effects.extend([keep, Effect::Confirmed(id)]);
+        let (id, is_package) = (self.new_parcel(shown), shown.record.kind().is_by_courier());
+        self.effects.push_back(Effect::Resend { id, contents: shown.contents(), is_package });
     }
 
     /// Takes the new contents of a record, if it is here. Its next reconciliation counts their size.

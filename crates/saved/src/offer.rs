@@ -1,12 +1,24 @@
 //! Gets as much of a record into the pool as the pool's rules allow.
 
 use ferro_chain::Tx;
-use ferro_delivery::Pieces;
-use ferro_pool::Refusal;
+use ferro_delivery::{Pieces, heavier_twin};
 use ferro_pool::blockers::Blockers;
+use ferro_pool::{Options, Refusal};
 use ferro_relay::connected_parts;
 
 use super::context::Context;
+
+/// At a builder, puts these witnesses in the place of heavier twins, as a courier's offer would.
+pub(super) fn swap_lighter(txs: &[Tx], is_verified: bool, cx: &mut Context<'_>) {
+    let (unix_s, skip_signatures) = (cx.clock.unix_s().into(), is_verified);
+    let options = Options { unix_s, skip_signatures, swaps_unpaid: true, ..Options::default() };
+    for tx in txs.chunks(1) {
+        if cx.is_builder && heavier_twin(tx, cx.pool).is_some() {
+            // If the twin stays, the status lists this builder as refusing.
+            _ = cx.pool.submit(tx, cx.chain, options);
+        }
+    }
+}
 
 /// Offers the unconfirmed transactions of a record. Returns the first refusal, and adds to `blockers`
 /// whatever keeps any of them out.

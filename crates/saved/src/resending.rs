@@ -10,7 +10,7 @@ use super::reconciler::Reconciler;
 use super::record::RecordKind;
 use super::records::Records;
 
-/// The courier keeps no more for builders on another branch.
+/// Delivery keeps no more for builders on another branch.
 const MAX_RECORDS: usize = 16_384;
 const RECORDS_PER_SLICE: usize = 64;
 
@@ -59,7 +59,7 @@ impl Resending {
         }
     }
 
-    /// What the builders need of a record, unless the courier is giving them just that.
+    /// What the builders need of a record, unless delivery is giving them just that.
     fn lacking(
         &self,
         slot: RecordSlot,

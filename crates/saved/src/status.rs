@@ -41,7 +41,7 @@ pub struct PackageStatus {
 /// answered yet, or cannot be reached.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Builders {
-    /// Whether they are asked at all. If not, it went by gossip alone, and `holding` says nothing.
+    /// Whether they are being asked about all of it. If not, `holding` says nothing.
     pub asked: bool,
     /// How many the network has.
     pub total: usize,

@@ -166,16 +166,16 @@ pub(super) fn builders_counted(
     !climb.is_on_top()
 }
 
-/// The record of which a parcel is the whole. A payment's receipts show in its status, and nowhere else.
+/// The record of which a parcel is the whole.
 fn owner_of(
     reconciler: &Reconciler,
     parcel: ParcelId,
     txid: Txid,
 ) -> Option<(RecordSlot, Arc<Record>)> {
     let (catalog, cache) = (&reconciler.records.catalog, &reconciler.records.cache);
-    let (slot, _) = catalog.find(Subject::Tx(txid)).find(|(slot, entry)| {
-        entry.kind.is_by_courier() && cache.whole_parcel(*slot) == Some(parcel)
-    })?;
+    let (slot, _) = catalog
+        .find(Subject::Tx(txid))
+        .find(|(slot, _)| cache.whole_parcel(*slot) == Some(parcel))?;
     Some((slot, cache.get(slot)?.record.clone()))
 }
 

@@ -4,20 +4,20 @@
 //! take them, or owe a quote. Of anything else the others are only asked whether they hold it, so
 //! neither junk nor replays are multiplied.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::BuilderKey;
 use ferro_relay::intake::receiving_ops;
 use ferro_relay::{Budget, Outbox, childless};
 use ferro_wire::carry::{Body, Finding, Key, MAX_HOPS, RENEWALS_RANK, Request, digest_of};
-use ferro_wire::courier::{Answer, BuilderSet, Question, start_of};
+use ferro_wire::courier::{Answer, Question, start_of};
 use ferro_wire::{LinkId, Message, Moment};
 
 use super::judge::{Judge, NAME_OPS, Offer};
+use super::mesh::Mesh;
 use super::signer::{Address, Signer};
 use super::watches::{Watch, Watches};
-use crate::carrier::{REQUEST_OPS, is_pooled, origin_of, priority_of};
+use crate::carrier::{REQUEST_OPS, blameless, is_pooled, origin_of, priority_of};
 use crate::contents::{MAX_REQUEST_BYTES, request_bytes};
 use crate::context::Context;
 use crate::neighbours::Neighbours;
@@ -34,7 +34,7 @@ const BATCH: Duration = Duration::from_millis(50);
 
 pub(crate) struct Exchange {
     pub signer: Signer,
-    own: BuilderSet,
+    pub mesh: Mesh,
     passed: [Budget; 2],
     unpaid: Budget,
     batch: Vec<(LinkId, Message)>,
@@ -48,12 +48,14 @@ pub(crate) struct Exchange {
 enum Ground {
     New,
     Unpaid,
+    /// Our chain has it, and theirs may not.
+    Confirmed,
 }
 
 impl Exchange {
     pub fn new(key: BuilderKey, epoch: u64, now: Moment) -> Self {
         Self {
-            own: ferro_relay::heartbeats::bit_of(key.index()),
+            mesh: Mesh::new(ferro_relay::heartbeats::bit_of(key.index())),
             signer: Signer::new(key, epoch),
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),
             unpaid: Budget::new(UNPAID_BYTES.0, UNPAID_BYTES.1, now),
@@ -103,13 +105,12 @@ impl Exchange {
                     &request,
                     [(key, found(judge.holds(watch(key), &childless, cx)))],
                 );
-                // What is sent again for the others alone is lacking there, or owed a quote.
-                let is_for_others = request.rank > 0 && request.wanted & self.own == 0;
+                let is_for_others = self.is_for_others(&request);
                 let ground =
                     is_first.then_some(Ground::New).or(is_for_others.then_some(Ground::Unpaid));
                 return self.tell_others(link, *request, ground, neighbours, cx);
             }
-            Body::Questions(_) if request.wanted & self.own == 0 => {}
+            Body::Questions(_) if request.wanted & self.mesh.own == 0 => {}
             // Late answers bring renewals, which would make them later still. Their source will ask again.
             Body::Questions(_) if request.rank <= RENEWALS_RANK && cx.intake.is_behind() => {}
             Body::Questions(questions)
@@ -143,16 +144,25 @@ impl Exchange {
             Answer::Refused(refusal) => Finding::Refused(digest_of(txs), refusal),
             Answer::Later => return,
         };
+        let is_for_others = self.is_for_others(&request);
+        let wants_quotes = request.is_urgent || is_for_others;
         let is_outbid = matches!(&finding, Finding::Refused(_, refusal)
-            if !refusal.conflicts.is_empty() || request.is_urgent && refusal.shortfall_sat.is_some());
+            if !refusal.conflicts.is_empty() || wants_quotes && refusal.shortfall_sat.is_some());
         let ground = if offer.fee_gain_sat.is_some() {
             self.signer.subscribe((link, &request), true, watches, cx.now);
             Some(Ground::New)
+        } else if finding == Finding::Holding {
+            is_for_others.then_some(Ground::Confirmed)
         } else {
             (is_outbid && request.rank > 0).then_some(Ground::Unpaid)
         };
         self.answer(link, &request, [(key, finding)]);
         self.tell_others(link, *request, ground, neighbours, cx);
+    }
+
+    /// What is sent again for the others alone is lacking there, or owed a quote.
+    fn is_for_others(&self, request: &Request) -> bool {
+        request.rank > 0 && request.wanted & self.mesh.own == 0
     }
 
     /// Gives the other wanted builders a parcel for which there is a `ground`, and asks them about any other.
@@ -164,21 +174,24 @@ impl Exchange {
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
-        let copies = neighbours.builders(request.wanted).count() as u64;
-        if let Body::Parcel(_, txs) = &mut request.body
+        let copies = self.mesh.shares(request.wanted, neighbours).len() as u64;
+        let origin = origin_of(link, &request);
+        if let Body::Parcel(id, txs) = &request.body
             && let Some(ground) = ground
             && copies > 0
         {
-            let budget = match ground {
+            let (txs, budget) = match ground {
                 Ground::New => {
-                    *txs = Arc::from(cx.pool.sendable(txs, false, cx.view));
-                    &mut self.passed[usize::from(request.is_urgent)]
+                    (blameless(txs, origin, cx), &mut self.passed[usize::from(request.is_urgent)])
                 }
-                Ground::Unpaid => &mut self.unpaid,
+                Ground::Unpaid => (txs.clone(), &mut self.unpaid),
+                Ground::Confirmed => (blameless(txs, origin, cx), &mut self.unpaid),
             };
-            let (is_left, bytes) = (!txs.is_empty(), request_bytes(&request.body));
+            let (is_left, body) = (!txs.is_empty(), Body::Parcel(*id, txs));
+            let bytes = request_bytes(&body);
             if is_left && bytes <= MAX_REQUEST_BYTES && budget.try_spend(copies * bytes, cx.now) {
                 self.passed_on += 1;
+                request.body = body;
                 request.path.push(link.0);
                 return self.pass_on(&request, neighbours, cx.outbox);
             }
@@ -186,10 +199,13 @@ impl Exchange {
         self.ask_others(link, request, neighbours, cx);
     }
 
-    /// Gives a request to each of its wanted builders that we have a link to.
+    /// Sends a request on its way to each of its wanted builders.
     pub fn pass_on(&mut self, request: &Request, neighbours: &Neighbours, outbox: &mut Outbox) {
-        for (wanted, link) in
-            neighbours.builders(request.wanted).filter(|_| request.path.len() <= MAX_HOPS)
+        for (wanted, link) in self
+            .mesh
+            .shares(request.wanted, neighbours)
+            .into_iter()
+            .filter(|_| request.path.len() <= MAX_HOPS)
         {
             self.send(
                 link,
@@ -237,7 +253,7 @@ impl Exchange {
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
-        let copies = neighbours.builders(request.wanted).count() as u64;
+        let copies = self.mesh.shares(request.wanted, neighbours).len() as u64;
         let questions = match &request.body {
             _ if copies == 0 => return,
             // Its carrier took it for junk. If it is not, its source will ask.

@@ -212,6 +212,11 @@ impl Offer {
                 if let Some((tx, pieces)) = self.piece.as_ref().zip(self.pieces.last_mut()) {
                     return pieces.note_refusal(tx, &refusal);
                 }
+                // What is joined only by confirmed members need not wait for the rest, and gets its own answer.
+                let parts = unconfirmed_parts(&verdict.txs, cx.view);
+                if parts.len() > 1 && cx.intake.is_open(self.origin) {
+                    return self.submit_parts(token, parts, cx);
+                }
                 let missing = refusal.missing.iter().map(|outpoint| outpoint.txid);
                 let blockers = refusal.conflicts.iter().copied().chain(missing).take(MAX_TXIDS);
                 // A member that gets in by another way need no longer be paid for.
@@ -221,13 +226,7 @@ impl Offer {
                     0
                 });
                 self.fail(Answer::refused(&refusal), blockers.chain(members));
-                // What is joined only by confirmed members need not wait for the rest.
-                let parts = unconfirmed_parts(&verdict.txs, cx.view);
-                if parts.len() > 1 && cx.intake.is_open(self.origin) {
-                    self.submit_parts(token, parts, cx);
-                } else {
-                    self.pieces.extend(Pieces::of(&verdict.txs, &refusal, cx.pool));
-                }
+                self.pieces.extend(Pieces::of(&verdict.txs, &refusal, cx.pool));
             }
             Outcome::Dropped => {
                 self.pieces.clear();

@@ -4,6 +4,7 @@
 
 mod exchange;
 mod judge;
+mod mesh;
 mod replies;
 mod signer;
 mod watches;

@@ -117,10 +117,19 @@ impl Sender {
     }
 
     pub(super) fn resend_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
-        let parcel = &self.parcels[&id];
-        for (prospect, builders) in parcel.answers.refusals.prospects(builders) {
-            add(&mut self.lacked[prospect as usize][usize::from(parcel.is_urgent)], id, builders);
+        for (prospect, builders) in self.parcels[&id].answers.refusals.prospects(builders) {
+            self.queue_for_carrier(id, builders, prospect);
         }
+    }
+
+    pub(super) fn queue_for_carrier(
+        &mut self,
+        id: ParcelId,
+        builders: BuilderSet,
+        prospect: Prospect,
+    ) {
+        let urgency = usize::from(self.parcels[&id].is_urgent);
+        add(&mut self.lacked[prospect as usize][urgency], id, builders);
     }
 
     /// When the budgets next allow any of those.

@@ -199,7 +199,7 @@ impl Sender {
                 absent & !self.builders.taking(parcel.priority, now);
         }
         let news = match &finding {
-            Finding::Refused(_, refusal) if is_package => {
+            Finding::Refused(_, refusal) => {
                 let refusal = Some((self.id_of(builder), (**refusal).clone()));
                 Some(News { id, txid: childless(&parcel.contents.txs)[0], refusal })
             }
@@ -222,10 +222,9 @@ impl Sender {
             answers.note(builder, (tick, carrier.is_some()), finding, has_room, (at, height))
         }) {
             self.news.extend(news);
+            self.parcels.entry(id).and_modify(|parcel| parcel.quote_tries = (0, 0));
         }
-        if is_package {
-            self.review_delivery(id, now);
-        }
+        self.review_delivery(id, now);
         if is_lost {
             *self.noticed.entry(id).or_default() |= bit;
         } else if !is_lacking || self.mend(id, bit, now) != 0 {

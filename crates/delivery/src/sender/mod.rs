@@ -222,13 +222,39 @@ impl Sender {
         }
     }
 
-    /// A parcel has confirmed on our chain. It is kept only for the courier's builders that may yet take it.
+    /// A parcel has confirmed on our chain. A payment is kept only for the builders that carriers have failed to reach.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
-        let Some(parcel) = self.parcels.get_mut(&id) else { return };
+        let Some(parcel) = self.parcels.get(&id) else { return };
+        let builders = if parcel.is_package { self.within_reach(true) } else { parcel.direct };
+        self.keep_until_answered(id, builders, now);
+    }
+
+    /// Offers a parcel to builders that lack our blocks, by the ways that it would take if it were open.
+    pub fn resend(&mut self, id: ParcelId, contents: Contents, is_package: bool, cx: &Context<'_>) {
+        let Some(lacking) = self.insert(id, contents, is_package, cx) else { return };
+        self.courier.engage(self.parcels[&id].direct, cx.now);
+        self.keep_until_answered(id, self.within_reach(is_package), cx.now);
+        if self.parcels.contains_key(&id) {
+            self.ask(id, lacking, cx.now);
+        }
+    }
+
+    /// The builders to which the operator has left a way.
+    fn within_reach(&self, is_package: bool) -> BuilderSet {
+        if self.may_be_carried(is_package) { self.builders.others } else { self.courier.reach }
+    }
+
+    fn may_be_carried(&self, is_package: bool) -> bool {
+        !is_package || self.permissions.packages_by_carrier
+    }
+
+    /// Keeps a parcel that our chain has settled, for those of `builders` that may yet take it.
+    fn keep_until_answered(&mut self, id: ParcelId, builders: BuilderSet, now: Moment) {
+        let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         let decided =
             parcel.answers.holding | parcel.answers.refusals.by(|it| !it.depends_on_tip());
-        parcel.direct &= !parcel.answered(parcel.direct & decided, &self.vouchings, now)[0];
-        if parcel.direct == 0 {
+        parcel.done = !builders | parcel.answered(builders & decided, &self.vouchings, now)[0];
+        if parcel.done == BuilderSet::MAX {
             return self.forget(id);
         }
         parcel.is_confirmed = true;
@@ -258,9 +284,8 @@ impl Sender {
         is_package: bool,
         cx: &Context<'_>,
     ) -> Option<BuilderSet> {
-        let has_a_way =
-            !is_package || self.permissions.packages_by_carrier || self.courier.reach != 0;
-        if self.builders.others == 0 || !has_a_way || !contents.fits() {
+        let is_sole_builder = self.builders.others == 0;
+        if self.within_reach(is_package) == 0 && !is_sole_builder || !contents.fits() {
             self.forget(id);
             return None;
         }
@@ -286,6 +311,10 @@ impl Sender {
             & !parcel.answered(parcel.answers.holding, &self.vouchings, cx.now)[0];
         parcel.answers.given &= !expired;
         parcel.answers.holding &= !expired;
+        if is_sole_builder {
+            self.review_delivery(id, cx.now);
+            return None;
+        }
         Some(self.builders.others & !parcel.answers.holding)
     }
 

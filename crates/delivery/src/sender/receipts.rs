@@ -93,10 +93,10 @@ impl Sender {
         best.filter(|parcel| 2 * self.holding(parcel, reach, now) < reach.count_ones()).count()
     }
 
-    /// Tells a package's wallet if it has become delivered.
+    /// Tells a parcel's wallet if it has become delivered.
     pub(super) fn review_delivery(&mut self, id: ParcelId, now: Moment) {
         let parcel = &self.parcels[&id];
-        if parcel.is_package && parcel.is_told != self.is_delivered(parcel, now) {
+        if parcel.is_told != self.is_delivered(parcel, now) {
             self.news.extend(self.delivery(id, now));
             self.parcels.entry(id).and_modify(|parcel| parcel.is_told = !parcel.is_told);
         }

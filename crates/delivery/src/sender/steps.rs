@@ -46,6 +46,8 @@ const UNREACHED: Duration = Duration::from_secs(7);
 const LONG_SHOTS: (usize, Duration) = (16, Duration::from_secs(60));
 /// A parcel that is sure of a hint is repeated to one builder no faster than this, in bytes a second, or than a long shot.
 const POOR_BYTES: u32 = 4 << 10;
+/// The wait between tries for a quote stops growing at about an hour.
+const MAX_DOUBLINGS: u8 = 10;
 /// The parcels that a round asks after in turn, on average.
 const IN_TURN: u64 = 2;
 /// The attempts that one turn looks at, and the parcels that it takes a round through.
@@ -136,7 +138,7 @@ impl Sender {
     /// Sends a parcel to those of these builders that may take it. Returns those that are not expected to.
     pub(super) fn mend(&mut self, id: ParcelId, builders: BuilderSet, now: Moment) -> BuilderSet {
         let parcel = &self.parcels[&id];
-        // A package's wallet wants the quote too.
+        // A package's wallet wants the quote at once. A payment's waits for a round.
         let quoted = parcel.answers.refusals.by(|it| now - it.at < LONG_SHOTS.1);
         let wanting = self.builders.taking(parcel.priority, now)
             | if parcel.is_package { !quoted } else { 0 };
@@ -213,10 +215,10 @@ impl Sender {
     ) {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         if parcel.is_confirmed {
-            parcel.direct &= !builder | parcel.answers.refusals.by(Refused::depends_on_tip);
-            return if parcel.direct == 0 {
-                self.forget(id)
-            };
+            parcel.done |= builder & !parcel.answers.refusals.by(Refused::depends_on_tip);
+            if parcel.done == BuilderSet::MAX {
+                return self.forget(id);
+            }
         }
         let Some(attempt) = parcel.attempt.as_mut().filter(|attempt| attempt.silent & builder != 0)
         else {
@@ -261,8 +263,8 @@ impl Sender {
     /// Those of `builders` to which the courier can take a parcel, and those for which it needs a carrier.
     fn ways(&self, id: ParcelId, builders: BuilderSet, now: Moment) -> [BuilderSet; 2] {
         let parcel = &self.parcels[&id];
-        let may_be_carried =
-            !parcel.is_confirmed && (!parcel.is_package || self.permissions.packages_by_carrier);
+        let (builders, may_be_carried) =
+            (builders & !parcel.done, self.may_be_carried(parcel.is_package));
         let carried =
             if may_be_carried { !(parcel.direct & self.courier.answering(now)) } else { 0 };
         [builders & parcel.direct & self.courier.linked(), builders & carried]
@@ -336,7 +338,7 @@ impl Sender {
             .range((round.last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let reachable = round.builders & (self.builders.running(now) | self.courier.linked());
         let (turns, mut found) = ((self.parcels.len() as u64).div_ceil(IN_TURN), Vec::new());
-        let mut outdated = Vec::new();
+        let (mut outdated, mut unquoted) = (Vec::new(), Vec::new());
         for (&id, parcel) in rest.take(REVIEWS_PER_TURN) {
             round.last = Some(id);
             let awaited = parcel
@@ -371,6 +373,10 @@ impl Sender {
                     round.second_opinions += 1;
                     outdated.push((id, moved));
                 }
+                let mute = absent & !taking & !answers.refusals.by(|_| true);
+                if mute != 0 && parcel.quote_tries.1 <= self.timers.rounds && !self.is_slow() {
+                    unquoted.push((id, mute));
+                }
                 if parcel.is_package && absent & !taking != 0 {
                     round.long_shots += 1;
                     let is_due = |at| round.long_shots <= LONG_SHOTS.0 || now - at >= LONG_SHOTS.1;
@@ -390,8 +396,19 @@ impl Sender {
         for (id, builders) in outdated {
             self.offer_again(id, self.ways(id, builders, now));
         }
+        unquoted.into_iter().for_each(|(id, builders)| self.seek_quotes(id, builders, now));
         let is_over = round.last.is_none_or(|last| self.parcels.keys().next_back() <= Some(&last));
         self.timers.round = (!is_over).then_some(round);
+    }
+
+    /// Sends a parcel to builders whose floors keep it out, and that have not said so. It goes with the offers that
+    /// cannot succeed, and at doubling waits.
+    fn seek_quotes(&mut self, id: ParcelId, builders: BuilderSet, now: Moment) {
+        let [direct, carried] = self.ways(id, builders, now);
+        self.courier.offer_again(id, direct, Prospect::Poor);
+        self.queue_for_carrier(id, carried, Prospect::Poor);
+        let (tries, round) = &mut self.parcels.get_mut(&id).expect("it is a parcel").quote_tries;
+        (*tries, *round) = ((*tries + 1).min(MAX_DOUBLINGS), self.timers.rounds + (1 << *tries));
     }
 
     /// The builders that have refused a parcel for something that their latest block may have changed.
@@ -431,7 +448,7 @@ impl Sender {
             (parcel.is_urgent && parcel.is_new, **parcel.attempt.as_ref().expect("it is due"));
         let silent = attempt.silent & !self.in_line_at(id, attempt.silent, now);
         let (wait, [direct, carried]) = (self.wait(is_hurried), self.ways(id, silent, now));
-        let may_be_carried = !parcel.is_package || self.permissions.packages_by_carrier;
+        let may_be_carried = self.may_be_carried(parcel.is_package);
         let expected = self.builders.running(now) & self.builders.taking(parcel.priority, now);
         // A new package goes through carriers even to a builder that answers us about others.
         let missing =

@@ -58,6 +58,9 @@ impl Node {
                     self.gossip.hide(&payment, &self.pool, until, now);
                 }
             }
+            Effect::Resend { id, contents, is_package } => {
+                self.drive_delivery(|delivery, cx| delivery.resend(id, contents, is_package, cx));
+            }
             Effect::Retry(id) => self.delivery.retry(id, now),
             Effect::Forget(id) => self.delivery.forget(id),
             Effect::Confirmed(id) => self.delivery.handle_confirmed(id, now),
@@ -76,14 +79,16 @@ impl Node {
     /// A builder's answer can make a ladder climb, so it waits until the node is ready.
     pub(super) fn pass_on_news(&mut self) {
         for news in self.delivery.take_news() {
-            if news.refusal.is_some() || !self.held_news.contains_key(&news.id) {
-                self.held_news.insert(news.id, news);
-            }
+            let builder = news.refusal.as_ref().map(|(builder, _)| *builder);
+            self.held_news.insert((news.id, builder), news);
         }
         let builder_count = self.peers.membership().network.builders.len();
         while self.tends_records()
             && let Some((_, news)) = self.held_news.pop_first()
         {
+            if !self.delivery.bears_out(&news, self.clock.now) {
+                continue;
+            }
             let receipts = self.delivery.receipts(news.id, self.clock.now);
             self.drive_saved(|saved, cx| saved.handle_news(news, &receipts, builder_count, cx));
         }

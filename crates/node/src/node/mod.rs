@@ -84,7 +84,7 @@ pub struct Node {
     group: Option<Group>,
     delivery: Delivery,
     /// The builders' answers, until the node is ready to act on them. There is one for each parcel at most.
-    held_news: BTreeMap<ParcelId, News>,
+    held_news: BTreeMap<(ParcelId, Option<ferro_wire::NodeId>), News>,
     listener: Listener,
     /// Only a builder has one.
     beacon: Option<Beacon>,

@@ -1,10 +1,15 @@
 //! Whatever has happened, the builders get each open record that they would take, and receipts are true.
 
+mod confirmed;
+mod sizes;
+mod telling;
+mod twins;
+
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{ChainView, Script, Tx};
-use ferro_node::{BlockCall, Call, Reply, Submission};
+use ferro_node::{BlockCall, Builders, Call, Reply, Settings, Submission};
 use ferro_wire::Purpose;
 use ferro_wire::courier::CourierMessage;
 
@@ -29,9 +34,26 @@ fn distant_island() -> Rig {
     settled(rig)
 }
 
+fn link_only_to(node: &mut Settings, peer: Option<usize>) {
+    (node.peers.outbound, node.peers.bootstrap) = (0, Vec::new());
+    node.peers.addnode = Vec::from_iter(peer.map(contact));
+}
+
+/// The relay's only peer is another relay.
+fn behind_a_carrier() -> Vec<Settings> {
+    let mut settings = network(BUILDERS, 2, 1_000_000, true);
+    link_only_to(&mut settings[RELAY], Some(RELAY + 1));
+    settings[RELAY].membership.listen_port = 0;
+    settings
+}
+
 fn submit(rig: &mut Rig, txs: &[&Tx]) {
+    submit_at(rig, RELAY, txs, true);
+}
+
+fn submit_at(rig: &mut Rig, host: usize, txs: &[&Tx], by_courier: bool) {
     let txs = txs.iter().copied().cloned().collect();
-    rig.call(RELAY, Call::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+    rig.call(host, Call::Submit(Submission { txs, max_feerate: None, by_courier }));
     run_ms(rig, 500);
 }
 
@@ -63,10 +85,19 @@ fn restart(rig: &mut Rig, hosts: std::ops::Range<usize>) {
 
 /// How many builders the relay says to hold a package, and to refuse it.
 fn receipts(rig: &mut Rig, tx: &Tx) -> (usize, usize) {
-    let Reply::PackageStatus(Some(status)) = rig.ask(RELAY, Call::PackageStatus(tx.txid())) else {
+    let builders = builders_at(rig, RELAY, tx);
+    (builders.holding, builders.refusing.len())
+}
+
+fn builders_at(rig: &mut Rig, host: usize, tx: &Tx) -> Builders {
+    let Reply::PackageStatus(Some(status)) = rig.ask(host, Call::PackageStatus(tx.txid())) else {
         panic!("it is saved")
     };
-    (status.builders.holding, status.builders.refusing.len())
+    status.builders
+}
+
+fn count_events(rig: &Rig, host: usize, name: &str) -> usize {
+    rig.hosts[host].events.iter().filter(|event| event.kind.as_str() == name).count()
 }
 
 #[test]

@@ -33,7 +33,7 @@ use super::ladder::fellows::Fellows;
 use super::ladder::outcome::Choice;
 use super::ladder::{Alarm, Ladders};
 use super::log_requests::LogRequests;
-use super::offer::offer;
+use super::offer::{offer, swap_lighter};
 use super::record::{Record, Terms, Timestamp};
 use super::records::Records;
 use super::scanner::BlockScanner;
@@ -227,6 +227,7 @@ impl Reconciler {
         if self.records.catalog[slot].state == State::Unjudged {
             self.tell_of_pooled_rivals(slot, &record, unconfirmed, cx.pool);
         }
+        swap_lighter(unconfirmed, record.is_verified, cx);
         let old_rung = self.ladders.shown(slot);
         let mut blockers = match outlook.dormancy() {
             None => self.review_ladder(slot, &record, &outlook, is_new, cx),

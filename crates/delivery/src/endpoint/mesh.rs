@@ -1,0 +1,46 @@
+//! Which builders have links to each other, by their heartbeats. Two that publish no address have none.
+
+use ferro_wire::LinkId;
+use ferro_wire::courier::BuilderSet;
+use ferro_wire::heartbeat::BuilderStatus;
+
+use crate::builders::positions;
+use crate::neighbours::Neighbours;
+
+pub(crate) struct Mesh {
+    pub own: BuilderSet,
+    /// Each builder's peers, by its position. One that is not ready passes nothing on, and has none here.
+    peers: [BuilderSet; BuilderSet::BITS as usize],
+    /// The others that say that they are ready.
+    ready: BuilderSet,
+}
+
+impl Mesh {
+    pub fn new(own: BuilderSet) -> Self {
+        Self { own, peers: [0; _], ready: 0 }
+    }
+
+    pub fn handle_beat(&mut self, builder: u16, status: &BuilderStatus) {
+        let bit = ferro_relay::heartbeats::bit_of(builder) & !self.own;
+        self.peers[usize::from(builder)] = if status.is_ready { status.builder_peers } else { 0 };
+        self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };
+    }
+
+    /// Shares the `wanted` builders out among our links, each to the one that begins its shortest way.
+    pub fn shares(&self, wanted: BuilderSet, neighbours: &Neighbours) -> Vec<(BuilderSet, LinkId)> {
+        let mut shares = Vec::from_iter(neighbours.builders(BuilderSet::MAX));
+        let mut reached = shares.iter().fold(self.own, |all, (bit, _)| all | bit);
+        let mut before = 0;
+        while wanted & self.ready & !reached != 0 && reached != before {
+            before = reached;
+            for (share, _) in &mut shares {
+                let next = positions(*share).fold(0, |all, at| all | self.peers[usize::from(at)]);
+                *share |= next & self.ready & !reached;
+                reached |= *share;
+            }
+        }
+        shares.iter_mut().for_each(|(share, _)| *share &= wanted);
+        shares.retain(|(share, _)| *share != 0);
+        shares
+    }
+}
