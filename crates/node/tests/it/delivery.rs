@@ -513,7 +513,10 @@ fn every_payment_reaches_a_builder_that_has_no_link_to_the_others_even_if_it_res
 
 #[test]
 fn a_builder_does_not_count_itself_for_a_heavier_twin() {
-    let (mut rig, tx) = (settled(island()), TxBuilder::new([Utxo::genesis(0)]).fee_sat(50_000));
+    let mut rig = island();
+    rig.hosts[0].settings.pool.defences.witness_swap = false;
+    restart(&mut rig, 0..1);
+    let (mut rig, tx) = (settled(rig), TxBuilder::new([Utxo::genesis(0)]).fee_sat(50_000));
     let (own, twin) = (tx.build(), tx.witness_pad(50_000).build());
     hand(&mut rig, 0..1, &[&twin]);
     let txs = vec![own.clone()];

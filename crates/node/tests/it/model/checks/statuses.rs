@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use super::Violation;
 use crate::model::history::History;
 use crate::model::record::{ChainStatus, Presence, Record};
+use crate::model::setup::MINER;
 
 /// How many statuses are asked for at a time.
 const QUESTIONS: usize = 4;
@@ -95,8 +96,12 @@ impl History {
             ChainStatus::Confirmed { height } => self.ledger.height() - height + 1,
             _ => 0,
         };
+        // The only builder answers for itself, even about what it does not offer.
+        let is_asked = self.setup.subject() == MINER
+            || record.chain_status() != ChainStatus::Open
+            || !record.is_dormant(self.node().pool());
         if status.confirmations == confirmations
-            && status.builders.asked
+            && status.builders.asked == is_asked
             && status.refusal.is_some()
                 == matches!(status.state, PackageState::Waiting | PackageState::Unknown)
             && status.missing.is_some() == (status.state == PackageState::Unknown)
