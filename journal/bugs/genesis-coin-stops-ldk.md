@@ -5,11 +5,11 @@
 - **Kind:** security
 - **Found by:** the independent test of connectors
 - **Cases:** `a_payment_from_a_genesis_coin_leaves_a_wallet_able_to_sync`
-- **Tests:** none
+- **Tests:** `a_wallet_finds_the_genesis_coin_that_paid_it`, `a_wallet_finds_the_last_genesis_coin_too`, `a_payment_from_a_genesis_coin_is_received`
 
 ## Known issue
 
-A payment from a genesis coin stops an ldk-node wallet from syncing through `ferro electrum`, for good.
+A payment straight from a genesis coin numbered 128,000 or higher stops an ldk-node's on-chain wallet from syncing through `ferro electrum`, for good. Anyone can send one.
 
 ## How it showed
 
@@ -20,3 +20,19 @@ A payment from a genesis coin stops an ldk-node wallet from syncing through `fer
 ## Cause
 
 `transaction.get` of the genesis txid is -5 (`crates/electrum/src/methods/transactions.rs:15`), and BDK fetches each input's parent. Lines are those of 5c6418f6.
+
+## Fix
+
+It is cured for the first 128,000 coins. For the genesis txid, the server gives [a stand-in](../../crates/electrum/src/methods/genesis.rs) that has those coins as its outputs. BDK reads only the output that was spent, and does not check the txid.
+
+For the other coins no cure was found that keeps the promises:
+
+- BDK takes the output by its position, so the last coin needs a transaction of 2³² outputs. That is 38 GB even if they are empty. BDK also keeps the first answer, so the stand-in cannot grow when it is needed.
+- Leaving such a payment out of its payee's history would keep the wallet going, but a history must be whole or an error. An error stops the wallet too.
+- Refusing such payments in pools would not bind a builder, and a rule for blocks would make stored chains invalid.
+
+No transaction has that txid, so a wallet that checks it is stopped by any genesis coin, as before. A new network could be rid of this if real transactions made its first coins.
+
+## Cost
+
+The server keeps the stand-in's 8 MB of hex once it has been asked for, and a wallet fetches that once for each of its starts.

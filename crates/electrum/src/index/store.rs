@@ -25,6 +25,7 @@ use bitcoin::consensus::{deserialize, serialize};
 use bitcoin::hashes::Hash;
 use fjall::config::{CompressionPolicy, FilterPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, Slice};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::batch::{Batch, Block, PAGE_TXS, page_levels};
 use super::chain::{Chain, Serial};
@@ -112,6 +113,9 @@ impl Store {
             ([salt, copy], []) if salt == copy => Salt(*salt),
             _ => return Err(damaged("the salt")),
         };
+        if !has_sound_versions(path).map_err(fjall::Error::Io)? {
+            return Err(damaged("a list of tables"));
+        }
         let (_database, [rows, chores]) = open_database(path)?;
         let (path, tidied_bytes) = (path.to_owned(), AtomicU64::new(0));
         let store = Self { rows, chores, tidied_bytes, _database, salt, path, _lock: lock };
@@ -262,6 +266,21 @@ impl Positions {
         let positions = self.0.as_chunks().0.iter();
         positions.map(|[high, middle, low]| u32::from_be_bytes([0, *high, *middle, *low]) as usize)
     }
+}
+
+/// A keyspace's `current` names its list of tables, with a checksum that fjall writes and never reads. A damaged
+/// count in that list would make it abort for lack of memory.
+fn has_sound_versions(path: &Path) -> io::Result<bool> {
+    for keyspace in fs::read_dir(path.join("keyspaces"))? {
+        let keyspace = keyspace?.path();
+        let current = fs::read(keyspace.join("current"))?;
+        let Some((id, checksum)) = current.split_first_chunk() else { return Ok(false) };
+        let version = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*id))))?;
+        if !checksum.starts_with(&xxh3_128(&version).to_le_bytes()) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn open_database(path: &Path) -> Result<(Database, [Keyspace; 2]), StoreError> {

@@ -32,6 +32,7 @@ struct Verdict {
     package_msg: String,
     #[serde(rename = "tx-results")]
     members: BTreeMap<String, Member>,
+    refusal: Option<Box<RawValue>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,14 +129,14 @@ impl Submission {
             self.is_accepted = true;
             return Ok(result);
         }
-        let Verdict { package_msg, members } = serde_json::from_str(result.get())
+        let Verdict { package_msg, members, refusal } = serde_json::from_str(result.get())
             .map_err(|why| Code::Internal.because(format!("The node's verdict: {why}")))?;
         self.is_accepted = package_msg == "success";
         let errors = Vec::from_iter(members.into_values().filter(|member| member.error.is_some()));
         match self.is_accepted {
             _ if self.is_verbose => Ok(result),
             true => json(json!({"success": true})),
-            false => json(json!({"success": false, "errors": errors})),
+            false => json(json!({"success": false, "errors": errors, "refusal": refusal})),
         }
     }
 }

@@ -4,6 +4,7 @@ mod broadcast;
 mod call;
 mod coins;
 mod fees;
+mod genesis;
 mod headers;
 mod scripts;
 mod server;

@@ -2,16 +2,21 @@
 
 use bitcoin::hashes::Hash;
 use bitcoin::{TxMerkleNode, Txid};
+use ferro_chain::GENESIS_TXID;
 use ferro_rpc::error::Code;
 use serde_json::json;
 
 use super::call::{Call, Outcome, json};
+use super::genesis;
 use crate::index::{Index, ReadError, Serial};
 use crate::session::Caller;
 
 pub async fn get(caller: &Caller, call: &Call) -> Outcome {
     let txid: Txid = call.required(0, "tx_hash")?;
     let is_verbose = call.optional(1, "verbose")?.unwrap_or(false);
+    if txid == *GENESIS_TXID && !is_verbose {
+        return genesis::stand_in(caller).await;
+    }
     let params = (txid, u8::from(is_verbose), caller.block_of(txid).await);
     let fetch = || caller.fetch("getrawtransaction", params);
     let found: Outcome = caller.server.old_blocks.patiently(fetch).await;

@@ -1,5 +1,6 @@
 //! `ferro electrum`, in front of real nodes.
 
+mod genesis;
 mod limits;
 mod model;
 mod protocol;

@@ -1,0 +1,35 @@
+//! A stand-in for the parent of the genesis coins.
+//!
+//! No transaction made them, but some wallets fetch the parent of every coin that their payments spend, and stop if
+//! they cannot. The stand-in has each coin's true value and script at its place. It cannot have their txid.
+
+use std::sync::LazyLock;
+
+use bitcoin::absolute::LockTime;
+use bitcoin::consensus::encode::serialize_hex;
+use bitcoin::transaction::Version;
+use bitcoin::{Amount, Transaction, TxIn, TxOut};
+use ferro_chain::Coin;
+
+use super::call::{Outcome, json};
+use crate::lanes::Lane;
+use crate::session::Caller;
+
+/// About as many as fit in the 4 MB to which decoders limit a transaction.
+const COINS: usize = 128_000;
+
+static HEX: LazyLock<Outcome> = LazyLock::new(|| {
+    let Coin { value_sat, script, .. } = Coin::genesis();
+    let coin = TxOut { value: Amount::from_sat(value_sat), script_pubkey: script.to_vec().into() };
+    let (input, output) = (vec![TxIn::default()], vec![coin; COINS]);
+    json(serialize_hex(&Transaction {
+        version: Version::ONE,
+        lock_time: LockTime::ZERO,
+        input,
+        output,
+    }))
+});
+
+pub async fn stand_in(caller: &Caller) -> Outcome {
+    caller.in_lane(Lane::LongRead, |_| HEX.clone()).await
+}
