@@ -11,7 +11,6 @@ import json
 import struct
 import sys
 import time
-from contextlib import suppress
 from http.client import HTTPException
 from pathlib import Path
 from urllib.request import Request, urlopen
@@ -79,15 +78,21 @@ def follow(entry, txid):
     headers = {"Authorization": "Basic " + base64.b64encode(entry["auth"].encode()).decode()}
     while True:
         request = Request(f"{entry['rpc']}/events?txid={txid}", headers=headers)
-        with suppress(OSError, HTTPException), urlopen(request, timeout=QUIET_S) as stream:
-            yield {"event": "missed"}
-            fields = {}
-            for line in map(bytes.decode, stream):
-                name, _, value = line.partition(":")
-                fields[name] = value.strip()
-                if line == "\n" and "data" in fields:
-                    headers |= {"Last-Event-ID": fields["id"]} if "id" in fields else {}
-                    yield json.loads(fields.pop("data"))
+        try:
+            with urlopen(request, timeout=QUIET_S) as stream:
+                yield {"event": "missed"}
+                fields = {}
+                for line in map(bytes.decode, stream):
+                    name, _, value = line.partition(":")
+                    fields[name] = value.strip()
+                    # A stream opens with an id and no data, from which it can be resumed.
+                    if line == "\n" and "id" in fields:
+                        headers["Last-Event-ID"] = fields["id"]
+                    if line == "\n" and "data" in fields:
+                        yield json.loads(fields.pop("data"))
+        except (OSError, HTTPException) as error:
+            if getattr(error, "code", None) in (401, 403):
+                raise
         time.sleep(0.2)
 
 

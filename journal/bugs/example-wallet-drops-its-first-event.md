@@ -1,15 +1,11 @@
 # example-wallet-drops-its-first-event
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the independent test of clients
 - **Cases:** `example_wallet_resumes_a_stream_that_has_had_no_event`
-- **Tests:** none
-
-## Known issue
-
-The example wallets can miss their first event, since they reconnect with no `Last-Event-ID` until they have had one.
+- **Tests:** `a_stream_that_has_had_no_whole_event_is_resumed_from_its_start`, `following_with_a_wrong_password_is_an_error`, `example_wallet_resumes_a_stream_that_has_had_no_event`
 
 ## How it showed
 
@@ -20,3 +16,13 @@ The example wallets can miss their first event, since they reconnect with no `La
 ## Cause
 
 The node opens each stream with an `id:` and no data, just for this (`crates/rpc/src/events.rs`, `stream`). `examples/wallet/wallet.py:88` keeps an id only if data comes with it, so it reconnects with no `Last-Event-ID`. Lines are those of 5c6418f6.
+
+## Fix
+
+Both examples keep the id at every blank line. Both also fail on a wrong password, which they had retried for ever in silence.
+
+The Rust example now decodes the stream with `sse-core`. The Python one stays with the standard library, because its parser is seven lines, and the black-box case runs `follow` on machines that have no other package.
+
+## Cost
+
+The Rust example has one more dependency, and its `follow` yields results.

@@ -1,9 +1,9 @@
-//! Pays for zero-fee commitments, and outbids whatever pins them.
+//! Pays for zero-fee commitments and their HTLCs, and outbids whatever pins them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use bitcoin::Transaction;
+use bitcoin::OutPoint;
 use lightning::chain::ClaimId;
 use lightning::events::bump_transaction::BumpTransactionEvent;
 use lightning::events::bump_transaction::sync::{BumpTransactionEventHandlerSync, WalletSync};
@@ -20,9 +20,9 @@ type Coins = WalletSync<Arc<Wallet>, &'static Log>;
 pub struct Bumper {
     handler:
         BumpTransactionEventHandlerSync<Arc<Ferro>, Box<Coins>, Arc<KeysManager>, &'static Log>,
-    /// The latest event of each close, at the feerate last bid. Without it, LDK's next bump would
+    /// The latest event of each claim, at the feerate last bid. Without it, LDK's next bump would
     /// start low again and be told the price of replacing our own package.
-    closes: HashMap<ClaimId, BumpTransactionEvent>,
+    claims: HashMap<ClaimId, BumpTransactionEvent>,
 }
 
 impl Bumper {
@@ -31,23 +31,21 @@ impl Bumper {
         let coins = Box::new(WalletSync::new(wallet, &Log));
         Self {
             handler: BumpTransactionEventHandlerSync::new(ferro, coins, keys, &Log),
-            closes: HashMap::new(),
+            claims: HashMap::new(),
         }
     }
 
     /// Has LDK build, sign and broadcast what the event asks for.
     pub fn handle(&mut self, mut event: BumpTransactionEvent) {
-        if let Some(close) = Close::of(&mut event) {
-            let claim = close.claim;
-            if let Some(earlier) = self.closes.get_mut(&claim).and_then(Close::of) {
-                *close.sat_per_kw = (*close.sat_per_kw).max(*earlier.sat_per_kw);
-            }
-            self.closes.insert(claim, event.clone());
+        let Claim { id, sat_per_kw, .. } = Claim::of(&mut event);
+        if let Some(earlier) = self.claims.get_mut(&id).map(Claim::of) {
+            *sat_per_kw = (*sat_per_kw).max(*earlier.sat_per_kw);
         }
+        self.claims.insert(id, event.clone());
         self.handler.handle_event(&event);
     }
 
-    /// If this was a close that lacked only fee, has LDK make it again with the shortfall added.
+    /// If this was a close or the claim of an HTLC that lacked only fee, has LDK make it again with the shortfall added.
     pub fn outbid(&mut self, submission: &Submission) {
         let Some(shortfall_sat) =
             submission.refusal.as_ref().and_then(|refusal| refusal.shortfall_sat)
@@ -57,34 +55,45 @@ impl Bumper {
         let weight: u64 = submission.txs.iter().map(|tx| tx.weight().to_wu()).sum();
         let raise = u32::try_from((shortfall_sat * 1_000).div_ceil(weight)).unwrap_or(u32::MAX);
 
-        for event in self.closes.values_mut() {
-            let Some(close) = Close::of(event) else { continue };
-            let bid = close.sat_per_kw.saturating_add(raise);
-            if submission.txs.contains(close.commitment) && bid <= MAX_SAT_PER_KW {
-                *close.sat_per_kw = bid;
+        for event in self.claims.values_mut() {
+            let claim = Claim::of(event);
+            let mut inputs = submission.txs.iter().flat_map(|tx| &tx.input);
+            let bid = claim.sat_per_kw.saturating_add(raise);
+            if inputs.any(|it| claim.coins.contains(&it.previous_output)) && bid <= MAX_SAT_PER_KW {
+                *claim.sat_per_kw = bid;
                 self.handler.handle_event(event);
             }
         }
     }
 }
 
-/// The parts of a [`BumpTransactionEvent::ChannelClose`] that bidding needs.
-struct Close<'a> {
-    claim: ClaimId,
-    commitment: &'a Transaction,
+/// The parts of an event that bidding needs.
+struct Claim<'a> {
+    id: ClaimId,
+    /// A commitment's anchor, or the outputs of HTLCs.
+    coins: Vec<OutPoint>,
     sat_per_kw: &'a mut u32,
 }
 
-impl<'a> Close<'a> {
-    fn of(event: &'a mut BumpTransactionEvent) -> Option<Self> {
+impl<'a> Claim<'a> {
+    fn of(event: &'a mut BumpTransactionEvent) -> Self {
         match event {
             BumpTransactionEvent::ChannelClose {
                 claim_id,
-                commitment_tx: commitment,
+                anchor_descriptor,
                 package_target_feerate_sat_per_1000_weight: sat_per_kw,
                 ..
-            } => Some(Self { claim: *claim_id, commitment, sat_per_kw }),
-            BumpTransactionEvent::HTLCResolution { .. } => None,
+            } => Self { id: *claim_id, coins: vec![anchor_descriptor.outpoint], sat_per_kw },
+            BumpTransactionEvent::HTLCResolution {
+                claim_id,
+                htlc_descriptors: htlcs,
+                target_feerate_sat_per_1000_weight: sat_per_kw,
+                ..
+            } => Self {
+                id: *claim_id,
+                coins: htlcs.iter().map(|it| it.outpoint()).collect(),
+                sat_per_kw,
+            },
         }
     }
 }

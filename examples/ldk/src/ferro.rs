@@ -1,11 +1,10 @@
 //! LDK's view of a ferro node: a source of blocks, a fee estimator and a broadcaster.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{Amount, OutPoint, Transaction, Txid};
@@ -23,11 +22,13 @@ pub struct Ferro {
     next_block_sat_per_kw: AtomicU32,
     /// LDK broadcasts while it holds its own locks, so packages wait here for [`Self::flush`].
     outbox: Mutex<Vec<Vec<Transaction>>>,
-    unarmed: Mutex<VecDeque<Justice>>,
+    /// LDK broadcasts a funding or a cooperative close only once, so a refused one waits here for a block.
+    refused: Mutex<Vec<Vec<Transaction>>>,
+    unarmed: Mutex<Vec<Justice>>,
 }
 
 /// What punishes one revoked commitment.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Justice {
     /// The channel's funding output.
     pub funding: OutPoint,
@@ -73,6 +74,7 @@ impl Ferro {
             rpc: Arc::new(RpcClient::new(&BASE64_STANDARD.encode(credentials), endpoint)),
             next_block_sat_per_kw: FEERATE_FLOOR_SATS_PER_KW.into(),
             outbox: Mutex::default(),
+            refused: Mutex::default(),
             unarmed: Mutex::default(),
         }
     }
@@ -84,7 +86,8 @@ impl Ferro {
 
     /// Asks what the next block costs.
     pub async fn refresh_feerate(&self) -> anyhow::Result<()> {
-        let estimate: Value = self.rpc.call_method("estimatesmartfee", &[json!(1)]).await?;
+        let params = [json!(1), json!("conservative")];
+        let estimate: Value = self.rpc.call_method("estimatesmartfee", &params).await?;
         let per_kvb = Amount::from_btc(estimate["feerate"].as_f64().context("no feerate")?)?;
         let sat_per_kw = u32::try_from(per_kvb.to_sat().div_ceil(4))?;
         self.next_block_sat_per_kw.store(sat_per_kw, Ordering::Relaxed);
@@ -128,47 +131,61 @@ impl Ferro {
             }
             self.outbox.lock().unwrap().retain(|queued| queued != txs);
         }
+        submissions.iter().for_each(|submission| self.keep_if_refused(submission));
         submissions
+    }
+
+    /// Call this after each block. The next [`Self::flush`] then submits again what was refused, unless its coins
+    /// were gone, or LDK has since broadcast something in its place.
+    pub fn retry_refused(&self) {
+        let refused = std::mem::take(&mut *self.refused.lock().unwrap());
+        self.outbox.lock().unwrap().splice(..0, refused);
+    }
+
+    fn keep_if_refused(&self, Submission { txs, refusal }: &Submission) {
+        let (Some(refusal), mut refused) = (refusal, self.refused.lock().unwrap()) else { return };
+        let lacks_coins = refusal.reason == "bad-txns-inputs-missingorspent";
+        if !lacks_coins || refused.iter().any(|parent| spends(txs, parent)) {
+            refused.push(txs.clone());
+        }
     }
 
     /// Queues a justice for [`Self::flush_justice`].
     pub fn arm(&self, justice: Justice) {
-        self.unarmed.lock().unwrap().push_back(justice);
+        self.unarmed.lock().unwrap().push(justice);
     }
 
-    /// Arms what is queued. Once this has succeeded, the node can go offline. What fails is tried again.
+    /// Arms what is queued. Once this has succeeded, the node can go offline. What gets no clear answer is
+    /// tried again, and holds nothing else back.
     pub async fn flush_justice(&self) -> anyhow::Result<()> {
-        let next = || self.unarmed.lock().unwrap().front().cloned();
-        while let Some(Justice { funding, rungs, blocks }) = next() {
-            let rungs = Value::from_iter(rungs.iter().map(serialize_hex));
-            let params = [
-                json!([]),
-                rungs,
-                json!(blocks),
-                json!({"txid": funding.txid, "vout": funding.vout}),
-            ];
-            let reply: Value = self.rpc.call_method("armladder", &params).await?;
-            anyhow::ensure!(
-                reply["package_msg"] != "storage-failed",
-                "ferro cannot save a justice"
-            );
-            self.unarmed.lock().unwrap().pop_front();
-            anyhow::ensure!(
-                reply["package_msg"] == "success",
-                "a justice is refused: {}",
-                reply["refusal"]
-            );
+        let (queued, mut outcome) = (self.unarmed.lock().unwrap().clone(), Ok(()));
+        for justice in &queued {
+            let armed = self.submit_justice(justice).await.and_then(|refusal| {
+                self.unarmed.lock().unwrap().retain(|other| other != justice);
+                refusal.map_or(Ok(()), |refusal| Err(anyhow!("a justice is refused: {refusal:?}")))
+            });
+            outcome = outcome.and(armed);
         }
-        Ok(())
+        outcome
     }
 
-    /// An error leaves it open whether the package was saved.
+    async fn submit_justice(&self, justice: &Justice) -> anyhow::Result<Option<Refusal>> {
+        let Justice { funding: OutPoint { txid, vout }, rungs, blocks } = justice;
+        let rungs = Value::from_iter(rungs.iter().map(serialize_hex));
+        let funding = json!({"txid": txid, "vout": vout});
+        self.save("armladder", &[json!([]), rungs, json!(blocks), funding]).await
+    }
+
     async fn submit(&self, txs: &[Transaction]) -> anyhow::Result<Option<Refusal>> {
         // Parents and children may come in any order, which is as much as LDK promises.
         let package: Vec<String> = txs.iter().map(serialize_hex).collect();
         // The 0 turns off the fee cap, which would stop a small child from paying for a large parent.
-        let params = [json!(package), json!(0)];
-        let mut reply: Value = self.rpc.call_method("submitpackage", &params).await?;
+        self.save("submitpackage", &[json!(package), json!(0)]).await
+    }
+
+    /// An error leaves it open whether anything was saved.
+    async fn save(&self, method: &str, params: &[Value]) -> anyhow::Result<Option<Refusal>> {
+        let mut reply: Value = self.rpc.call_method(method, params).await?;
         let refusal: Option<Refusal> = serde_json::from_value(reply["refusal"].take())?;
         let is_unsaved = refusal.as_ref().is_some_and(|refusal| refusal.reason == "storage-failed");
         anyhow::ensure!(!is_unsaved, "ferro cannot save it");
@@ -196,6 +213,7 @@ fn spends(package: &[Transaction], earlier: &[Transaction]) -> bool {
 impl BroadcasterInterface for Ferro {
     fn broadcast_transactions(&self, txs: &[&Transaction]) {
         let package: Vec<Transaction> = txs.iter().map(|&tx| tx.clone()).collect();
+        self.refused.lock().unwrap().retain(|old| *old != package && !conflict(old, &package));
         let mut outbox = self.outbox.lock().unwrap();
         if !outbox.contains(&package) {
             outbox.push(package);

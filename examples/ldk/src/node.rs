@@ -11,7 +11,7 @@ use bitcoin::secp256k1::{PublicKey, SecretKey};
 use bitcoin::{Amount, Network, TxOut};
 use lightning::chain::chaininterface::{ConfirmationTarget, FeeEstimator};
 use lightning::chain::{Filter, chainmonitor};
-use lightning::events::{Event, EventsProvider};
+use lightning::events::{Event, EventsProvider, FundingInfo};
 use lightning::ln::channelmanager::{ChainParameters, SimpleArcChannelManager};
 use lightning::ln::peer_handler::{self, IgnoringMessageHandler, MessageHandler};
 use lightning::onion_message::messenger::DefaultMessageRouter;
@@ -67,6 +67,8 @@ pub struct LightningNode {
     bumper: Bumper,
     sweeper: Sweeper,
     headers: UnboundedCache,
+    /// Requests for fundings that wait for the change of an earlier one.
+    unfunded: Vec<Event>,
 }
 
 impl LightningNode {
@@ -138,6 +140,7 @@ impl LightningNode {
             bumper,
             sweeper,
             headers,
+            unfunded: Vec::new(),
         })
     }
 
@@ -158,11 +161,12 @@ impl LightningNode {
 
     /// Follows the chain, acts on LDK's events, and submits what LDK has broadcast.
     pub async fn step(&mut self) -> anyhow::Result<Vec<Submission>> {
+        let old_tip = self.channels.current_best_block();
         // A gateway that cannot answer a read may still carry a package, so errors wait for the end.
         let (estimated, followed) = (self.ferro.refresh_feerate().await, self.follow_chain().await);
 
         self.channels.process_pending_htlc_forwards();
-        let events = RefCell::new(Vec::new());
+        let events = RefCell::new(std::mem::take(&mut self.unfunded));
         let collect = |event| {
             events.borrow_mut().push(event);
             Ok(())
@@ -177,7 +181,11 @@ impl LightningNode {
         }
         let confirmed = self.confirm_writes();
         self.peers.process_events();
-        self.sweeper.broadcast(self.channels.current_best_block().block_hash);
+        let tip = self.channels.current_best_block();
+        self.sweeper.broadcast(tip.block_hash);
+        if tip != old_tip {
+            self.ferro.retry_refused();
+        }
 
         let submissions = self.ferro.flush().await;
         submissions.iter().for_each(|submission| self.sweeper.note(submission));
@@ -232,15 +240,24 @@ impl LightningNode {
                 temporary_channel_id: channel,
                 counterparty_node_id: peer,
                 channel_value_satoshis,
-                output_script: script_pubkey,
+                ref output_script,
                 ..
             } => {
                 let value = Amount::from_sat(channel_value_satoshis);
-                let funding = self.wallet.fund(TxOut { value, script_pubkey }, sat_per_kw)?;
-                self.channels
-                    .funding_transaction_generated(channel, peer, funding)
-                    .map_err(|error| anyhow!("{error:?}"))?;
+                let output = TxOut { value, script_pubkey: output_script.clone() };
+                match self.wallet.fund(output, sat_per_kw) {
+                    Ok(funding) => (self.channels)
+                        .funding_transaction_generated(channel, peer, funding.clone())
+                        .inspect_err(|_| self.wallet.release(funding.compute_txid()))
+                        .map_err(|error| anyhow!("{error:?}"))?,
+                    Err(_) if self.wallet.is_funding() => self.unfunded.push(event),
+                    Err(error) => return Err(error),
+                }
             }
+            Event::DiscardFunding { funding_info, .. } => self.wallet.release(match funding_info {
+                FundingInfo::Tx { transaction } => transaction.compute_txid(),
+                FundingInfo::OutPoint { outpoint } => outpoint.txid,
+            }),
             Event::PaymentClaimable { purpose, .. } => {
                 self.channels.claim_funds(purpose.preimage().context("an unknown payment")?);
             }

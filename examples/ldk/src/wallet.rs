@@ -10,8 +10,8 @@ use bitcoin::secp256k1::{Message, Secp256k1, SecretKey};
 use bitcoin::sighash::{EcdsaSighashType, SighashCache};
 use bitcoin::transaction::Version;
 use bitcoin::{
-    Amount, CompressedPublicKey, OutPoint, Psbt, ScriptBuf, Transaction, TxIn, TxOut, Witness,
-    ecdsa,
+    Amount, CompressedPublicKey, OutPoint, Psbt, ScriptBuf, Transaction, TxIn, TxOut, Txid,
+    Witness, ecdsa,
 };
 use lightning::chain::transaction::TransactionData;
 use lightning::chain::{BestBlock, Listen};
@@ -33,6 +33,8 @@ struct Coin {
     value: Amount,
     created_at: u32,
     spent_at: Option<u32>,
+    /// The funding that it is set aside for. A close may still take it, since that has a deadline.
+    funding: Option<Txid>,
 }
 
 impl Wallet {
@@ -52,18 +54,36 @@ impl Wallet {
         self.unspent().into_iter().map(|(_, value)| value).sum()
     }
 
-    /// Pays `output` from the largest coin.
+    /// Pays `output` from the largest coin that no other funding has.
     pub fn fund(&self, output: TxOut, sat_per_kw: u32) -> anyhow::Result<Transaction> {
-        let largest = self.unspent().into_iter().max_by_key(|&(_, value)| value);
-        let (previous_output, value) = largest.context("the wallet is empty")?;
+        let mut coins = self.coins.lock().unwrap();
+        let free = coins.iter_mut().filter(|(_, it)| it.spent_at.is_none() && it.funding.is_none());
+        let (&previous_output, coin) =
+            free.max_by_key(|(_, it)| it.value).context("no coin is free")?;
         let fee = Amount::from_sat((FUNDING_WEIGHT * u64::from(sat_per_kw)).div_ceil(1_000));
-        let change = value.checked_sub(output.value + fee).context("no coin is large enough")?;
-        Ok(self.sign(Transaction {
+        let change =
+            coin.value.checked_sub(output.value + fee).context("no coin is large enough")?;
+        let funding = Transaction {
             version: Version::TWO,
             lock_time: LockTime::ZERO,
             input: vec![TxIn { previous_output, ..TxIn::default() }],
             output: vec![output, TxOut { value: change, script_pubkey: self.script() }],
-        }))
+        };
+        coin.funding = Some(funding.compute_txid());
+        drop(coins);
+        Ok(self.sign(funding))
+    }
+
+    /// Whether a funding has yet to confirm, and to bring its change.
+    pub fn is_funding(&self) -> bool {
+        self.coins.lock().unwrap().values().any(|it| it.funding.is_some() && it.spent_at.is_none())
+    }
+
+    /// Frees the coin of a funding that will never be broadcast.
+    pub fn release(&self, funding: Txid) {
+        for coin in self.coins.lock().unwrap().values_mut() {
+            coin.funding.take_if(|txid| *txid == funding);
+        }
     }
 
     /// Signs the inputs that are ours. An anchor needs no witness.
@@ -115,7 +135,8 @@ impl Listen for Wallet {
             for (vout, output) in
                 (0..).zip(&tx.output).filter(|(_, output)| output.script_pubkey == script)
             {
-                let coin = Coin { value: output.value, created_at: height, spent_at: None };
+                let coin =
+                    Coin { value: output.value, created_at: height, spent_at: None, funding: None };
                 coins.insert(OutPoint::new(tx.compute_txid(), vout), coin);
             }
         }

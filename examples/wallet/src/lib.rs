@@ -2,6 +2,8 @@
 //! its keys, and [`run`] plays two rescues with them. `wallet.py` does the same in Python.
 
 mod coins;
+#[cfg(test)]
+mod tests;
 mod wallet;
 
 use std::io::Write;
@@ -28,7 +30,7 @@ pub fn run(directory: &Path, out: &mut dyn Write) -> Result<()> {
         thread::sleep(Duration::from_millis(50));
     }
     let mut events = node.follow(ours.compute_txid());
-    events.next();
+    events.next().transpose()?;
     node.rescue(&ours, |fee_sat| child(&ours, 2, fee_sat), 2_000, out)?;
     tell(out, "delivered", &node.wait_until(&mut events, ours.compute_txid(), is_held)?)?;
     builder.call("generatetoaddress", json!([1, FAUCET_ADDRESS]))?;
@@ -37,7 +39,7 @@ pub fn run(directory: &Path, out: &mut dyn Write) -> Result<()> {
     writeln!(out, "A ladder that a block passes over")?;
     let ours = commitment(3, 20_000);
     let (txid, mut events) = (ours.compute_txid(), node.follow(ours.compute_txid()));
-    events.next();
+    events.next().transpose()?;
     ensure!(node.submit_ladder(&ours, |fee_sat| child(&ours, 4, fee_sat), 10)?.is_none());
     let first = node.wait_until(&mut events, txid, is_held)?;
     tell(out, "delivered", &first)?;

@@ -1,6 +1,7 @@
 //! A wallet's side of a rescue.
 
 use std::io::{BufRead, BufReader, Write};
+use std::num::NonZeroUsize;
 use std::time::{Duration, Instant};
 use std::{iter, thread};
 
@@ -10,11 +11,16 @@ use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::{Transaction, Txid};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use sse_core::{SseDecoder, SseEvent};
+use ureq::Body;
+use ureq::http::Response;
 
 const BUDGET_SAT: u64 = 50_000;
 const PATIENCE: Duration = Duration::from_secs(120);
 const QUIET: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(200);
+/// An event can carry many large rivals.
+const MAX_EVENT_BYTES: NonZeroUsize = NonZeroUsize::new(256 << 20).unwrap();
 
 /// An address, and `user:password`.
 #[derive(Deserialize)]
@@ -72,28 +78,30 @@ impl Node {
     }
 
     /// Its events, without end. Each time that the stream opens, the first is `missed`.
-    pub fn follow(&self, txid: Txid) -> impl Iterator<Item = Value> {
-        let (mut stream, mut last_id) = (None, None::<String>);
-        iter::from_fn(move || {
+    pub fn follow(&self, txid: Txid) -> impl Iterator<Item = Result<Value>> {
+        let (mut stream, mut decoder) = (None, SseDecoder::with_limit(MAX_EVENT_BYTES));
+        iter::repeat_with(move || {
             loop {
-                let Some(lines) = &mut stream else {
+                let Some(reader) = &mut stream else {
                     thread::sleep(PAUSE);
-                    let request = ureq::get(format!("{}/events?txid={txid}", self.rpc));
-                    let request = last_id
-                        .iter()
-                        .fold(request, |request, id| request.header("Last-Event-ID", id));
-                    let Ok(response) = self.prepare(request, QUIET).call() else { continue };
-                    stream = Some(BufReader::new(response.into_body().into_reader()).lines());
-                    return Some(json!({"event": "missed"}));
+                    decoder.reconnect();
+                    let request = ureq::get(format!("{}/events?txid={txid}", self.rpc))
+                        .header("Last-Event-ID", decoder.last_event_id().map_or("", |id| id));
+                    let Some(body) = body_of(self.prepare(request, QUIET).call())? else {
+                        continue;
+                    };
+                    stream = Some(BufReader::new(body.into_reader()));
+                    return Ok(json!({"event": "missed"}));
                 };
-                let head = lines.map_while(Result::ok).take_while(|line| !line.is_empty());
-                let fields: Vec<String> = head.collect();
-                let field = |name| fields.iter().find_map(|line| line.strip_prefix(name));
-                if let Some(Ok(event)) = field("data:").map(serde_json::from_str) {
-                    last_id = field("id:").map(|id| id.trim().to_owned()).or(last_id.take());
-                    return Some(event);
-                } else if fields.is_empty() {
+                let Ok(mut unread @ [_, ..]) = reader.fill_buf() else {
                     stream = None;
+                    continue;
+                };
+                let (length, event) = (unread.len(), decoder.next(&mut unread));
+                let used = length - unread.len();
+                reader.consume(used);
+                if let Some(SseEvent::Message(message)) = event.transpose()? {
+                    return Ok(serde_json::from_str(&message.data)?);
                 }
             }
         })
@@ -102,7 +110,7 @@ impl Node {
     /// An event is only a reason to ask. The status has the last word.
     pub fn wait_until(
         &self,
-        events: &mut impl Iterator<Item = Value>,
+        events: &mut impl Iterator<Item = Result<Value>>,
         txid: Txid,
         is_reached: impl Fn(&Value) -> bool,
     ) -> Result<Value> {
@@ -111,7 +119,7 @@ impl Node {
             if is_reached(&status) {
                 return Ok(status);
             }
-            events.next();
+            events.next().transpose()?;
         }
     }
 
@@ -139,10 +147,8 @@ impl Node {
         let give_up = Instant::now() + PATIENCE;
         while Instant::now() < give_up {
             let response = self.prepare(ureq::post(&self.rpc), PATIENCE).send(call.to_string());
-            ensure!(!matches!(response, Err(ureq::Error::StatusCode(401))), "wrong password");
-            let body = response
-                .and_then(|response| response.into_body().read_to_vec())
-                .unwrap_or_default();
+            let body =
+                body_of(response)?.and_then(|mut body| body.read_to_vec().ok()).unwrap_or_default();
             let mut reply: Value = serde_json::from_slice(&body).unwrap_or_default();
             match reply["error"]["code"].as_i64() {
                 Some(-20 | -28) if reply["error"]["data"]["refusal"].is_null() => {}
@@ -165,4 +171,10 @@ impl Node {
         let request = request.header("Authorization", credentials);
         request.config().proxy(None).timeout_global(Some(time)).build()
     }
+}
+
+/// Any failure but a wrong password may pass, and gives `None`.
+fn body_of(response: Result<Response<Body>, ureq::Error>) -> Result<Option<Body>> {
+    ensure!(!matches!(response, Err(ureq::Error::StatusCode(401 | 403))), "wrong password");
+    Ok(response.ok().map(Response::into_body))
 }

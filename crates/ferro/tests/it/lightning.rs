@@ -1,5 +1,7 @@
 //! Real Lightning nodes, from `examples/ldk`, close a zero-fee channel while under attack.
 
+mod refusals;
+
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -310,12 +312,16 @@ fn start(network: &Network, entry: &NodeEntry, seed: u8) -> LightningNode {
     lightning
 }
 
-/// Pays, and waits until both sides have revoked their earlier commitments.
-fn pay(payer: &mut LightningNode, payee: &mut LightningNode, amount_msat: u64) {
+fn send(payer: &LightningNode, payee: &LightningNode, amount_msat: u64) {
     let to = PaymentParameters::for_keysend(payee.channels.get_our_node_id(), 144, false);
     let route = RouteParameters::from_payment_params_and_value(to, amount_msat);
     let (fields, id) = (RecipientOnionFields::spontaneous_empty(), PaymentId([0; 32]));
     payer.channels.send_spontaneous_payment(None, fields, id, route, Retry::Attempts(0)).unwrap();
+}
+
+/// Pays, and waits until both sides have revoked their earlier commitments.
+fn pay(payer: &mut LightningNode, payee: &mut LightningNode, amount_msat: u64) {
+    send(payer, payee, amount_msat);
     until("the payment", || {
         step_both(payer, payee);
         let paid = channel(payee);
