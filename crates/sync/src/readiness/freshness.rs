@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use ferro_chain::ChainView;
 use ferro_relay::heartbeats::{FRESH_FOR, Freshness};
 use ferro_wire::Moment;
 
@@ -24,8 +25,9 @@ pub(super) struct Hearing {
     heard_at: Option<Moment>,
     /// The latest [`Standing::confirmed_at`].
     confirmed_at: Option<Moment>,
-    /// The latest [`Standing::level_at`].
+    /// The latest [`Standing::level_at`] since the tip last fell, and the tip's height.
     level_at: Option<Moment>,
+    height: u32,
     /// While they are several blocks ahead: when the time for catching up ends.
     outrun_at: Option<Moment>,
     /// Whether the builders have been silent, and have not borne out the tip since.
@@ -73,7 +75,7 @@ impl Readiness {
     pub fn review_freshness(&mut self, cx: &Context<'_>) {
         let (now, has_lapsed) = (cx.clock.now, self.is_silent(cx));
         let heard_at = cx.fresh_beats().map(|beat| beat.at).max();
-        let Standing { confirmed_at, level_at, lead, is_stranded } = Standing::of(cx);
+        let Standing { confirmed_at, level_at, lead, is_stranded, is_far_apart } = Standing::of(cx);
         let is_news = self.hearing.outrun_at.is_some() || self.is_confirmed_within(cx, NEWS);
         let grace = match lead {
             _ if is_stranded => Some(LAG),
@@ -86,7 +88,9 @@ impl Readiness {
         let state = &mut self.hearing;
         state.heard_at = state.heard_at.max(heard_at);
         state.confirmed_at = state.confirmed_at.max(confirmed_at);
-        state.level_at = state.level_at.max(level_at);
+        let has_fallen = std::mem::replace(&mut state.height, cx.chain.tip().height) > state.height;
+        state.level_at =
+            state.level_at.filter(|_| !has_fallen).max(level_at).filter(|_| !is_far_apart);
         state.outrun_at =
             grace.map(|grace| state.outrun_at.unwrap_or(Moment::NEVER).min(now + grace));
         state.has_lapsed = (state.has_lapsed || has_lapsed) && !is_confirmed;

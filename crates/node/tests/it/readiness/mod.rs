@@ -11,6 +11,7 @@ mod snapshots;
 mod sources;
 mod standing;
 mod starts;
+mod true_chain;
 mod waking;
 
 use std::sync::Arc;
