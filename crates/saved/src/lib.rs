@@ -485,9 +485,12 @@ impl Saved {
     }
 
     /// Which of a wallet's calls a quota would refuse, in words for the operator.
-    pub fn full_quotas(&self) -> impl Iterator<Item = &'static str> + use<> {
-        let records = &self.reconciler.records;
-        self.calls.full_quota(records).into_iter().chain(self.watcher.full_quotas(records))
+    pub fn full_quotas(&self, now: Moment) -> impl Iterator<Item = &'static str> + use<> {
+        let stats = self.reconciler.records.stats();
+        self.calls
+            .full_quota(&stats, now)
+            .into_iter()
+            .chain(self.watcher.full_quotas(stats.fired_bytes))
     }
 
     /// When the last write failed, if it did. One that hangs is failing now, and so is a disk that takes none.

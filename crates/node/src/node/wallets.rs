@@ -18,7 +18,7 @@ impl Node {
 
     /// Which of a wallet's calls a quota would refuse, in words for the operator.
     pub fn full_quotas(&self) -> impl Iterator<Item = &'static str> + use<> {
-        self.saved.full_quotas()
+        self.saved.full_quotas(self.clock.now)
     }
 
     /// When the last write of saved packages failed, if it did. One that hangs is failing now.

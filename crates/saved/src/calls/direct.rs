@@ -342,7 +342,7 @@ impl Calls {
         draft.body.ends = relations.ends.iter().map(|old| old.serial).collect();
         let (entry, mut puts) = draft.body.puts(draft.record_state, records.next_serial);
         if !is_free {
-            self.quota.check((&entry, &draft), &self.writing, records, cx.tip_height())?;
+            self.quota.check((&entry, &draft), &self.writing, records, cx)?;
         }
         records.take_serial();
         let mut entries = Entries::from_buf([entry]);

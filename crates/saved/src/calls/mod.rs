@@ -37,6 +37,7 @@ use std::collections::VecDeque;
 
 use ferro_chain::Tx;
 use ferro_pool::{Reason, Refusal, SignatureCheck};
+use ferro_wire::Moment;
 
 use super::checks::{Checks, Owner};
 use super::context::{ClientPackage, Context};
@@ -115,8 +116,12 @@ impl Calls {
         }
     }
 
-    pub(super) fn full_quota(&self, records: &crate::records::Records) -> Option<&'static str> {
-        self.quota.trouble(&records.stats())
+    pub(super) fn full_quota(
+        &self,
+        stats: &crate::SavedStats,
+        now: Moment,
+    ) -> Option<&'static str> {
+        self.quota.trouble(stats, now)
     }
 
     fn pairing(&mut self, submitter: Submitter) -> &mut Pairing {

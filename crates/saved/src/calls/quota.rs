@@ -1,6 +1,9 @@
 //! How much of the disk new records may take.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferro_wire::Moment;
 
 use super::draft::{Admission, PendingRecord, Then};
 use super::relations::Handle;
@@ -8,19 +11,22 @@ use crate::catalog::Entry;
 use crate::record::{RecordKind, Submitter};
 use crate::records::Records;
 use crate::settings::{SavedSettings, USUAL_RECORD_BYTES};
-use crate::{SavedStats, StorageError};
+use crate::{Context, SavedStats, StorageError};
 
 /// What a sat of a stranger's fee pays for on disk, as it does for a witness in a block. Other people's transactions
 /// can make a record large for nothing, so the last quarter of the quota is only for records that are paid for.
 const BYTES_PER_SAT: u64 = 4;
+
+/// How long a refused record is held against the node. Wallets that choose nodes by their health send no other.
+const REFUSAL_COUNTS_FOR: Duration = Duration::from_secs(60);
 
 pub(super) struct Quota {
     wallet_bytes: u64,
     stranger_bytes: u64,
     ended_bytes: u64,
     keep_blocks: u32,
-    /// The size of the last new record of a wallet, if it was refused. Its next may well be as large.
-    refused_bytes: u64,
+    /// The size of the last new record of a wallet, if it was refused, and when. Its next may well be as large.
+    refused: Option<(u64, Moment)>,
     /// The bytes that strangers have added beyond what their fees pay for, by the height at which they did.
     /// Settled and ended records count toward no quota, so this is what bounds the free ones among them.
     unpaid: BTreeMap<u32, u64>,
@@ -41,14 +47,15 @@ impl Quota {
             stranger_bytes: settings.stranger_quota_bytes,
             ended_bytes: settings.ended_quota_bytes(),
             keep_blocks: settings.keep_blocks,
-            refused_bytes: 0,
+            refused: None,
             unpaid: BTreeMap::new(),
         }
     }
 
     /// Which of a wallet's new records would be refused, if any would.
-    pub fn trouble(&self, stats: &SavedStats) -> Option<&'static str> {
-        let bytes = USUAL_RECORD_BYTES.max(self.refused_bytes);
+    pub fn trouble(&self, stats: &SavedStats, now: Moment) -> Option<&'static str> {
+        let refused = self.refused.filter(|(_, at)| now - *at < REFUSAL_COUNTS_FOR);
+        let bytes = refused.map_or(0, |(bytes, _)| bytes).max(USUAL_RECORD_BYTES);
         let refuses = |kind| self.check_new(kind, bytes, stats).is_err();
         (refuses(RecordKind::Package).then_some("saved packages fill their quota"))
             .or(refuses(RecordKind::Payment).then_some("payments fill their share of the quota"))
@@ -60,7 +67,7 @@ impl Quota {
         (entry, draft): (&Entry, &PendingRecord),
         writing: &Writing,
         records: &Records,
-        height: u32,
+        cx: &Context<'_>,
     ) -> Result<(), StorageError> {
         let bytes = writing.bytes[entry.submitter as usize] + u64::from(entry.disk_bytes);
         let fits = |what, used_bytes, quota_bytes, share| {
@@ -92,7 +99,7 @@ impl Quota {
             // What a bump ends stays on disk.
             let added = entry.disk_bytes.saturating_sub(repeated.map_or(0, |old| old.disk_bytes));
             let unpaid = u64::from(added).saturating_sub(gain_sat.saturating_mul(BYTES_PER_SAT));
-            return self.allow_unpaid(unpaid, is_bump, height);
+            return self.allow_unpaid(unpaid, is_bump, cx.tip_height());
         }
         // A wallet's bump always fits, and so does the abandonment of what is here.
         if is_bump {
@@ -108,7 +115,7 @@ impl Quota {
             // One that no quota this size could be expected to take tells nothing about the node.
             let is_telling =
                 verdict.is_err() && u64::from(entry.disk_bytes) <= self.wallet_bytes / 16;
-            self.refused_bytes = if is_telling { entry.disk_bytes.into() } else { 0 };
+            self.refused = is_telling.then_some((entry.disk_bytes.into(), cx.clock.now));
             return verdict;
         }
         if is_wanted && !is_settled {

@@ -146,18 +146,18 @@ impl Watcher {
     }
 
     /// Which quotas would refuse one more watch, or one more armed record of twice the mean size.
-    pub fn full_quotas(
-        &self,
-        records: &crate::records::Records,
-    ) -> impl Iterator<Item = &'static str> + use<> {
+    pub fn full_quotas(&self, fired_bytes: u64) -> impl Iterator<Item = &'static str> + use<> {
         let mut quota = self.changes.quota;
-        quota.fired_bytes = records.stats().fired_bytes;
+        // A quota of zero switches its calls off.
+        quota.fired_bytes = 0;
+        let (arms, watches) = (quota.allows_armed(1), quota.room_beside(0) > 0);
+        quota.fired_bytes = fired_bytes;
         let WatchStats { watched, armed, armed_bytes } = self.stats();
         let next_bytes = USUAL_RECORD_BYTES.max(2 * armed_bytes / (armed as u64).max(1));
-        let arming = (!quota.allows_armed(armed_bytes + next_bytes))
+        let arming = (arms && !quota.allows_armed(armed_bytes + next_bytes))
             .then_some("armed records fill their quota");
-        let watching =
-            (quota.room_beside(watched) == 0).then_some("watched outpoints fill their quota");
+        let watching = (watches && quota.room_beside(watched) == 0)
+            .then_some("watched outpoints fill their quota");
         arming.into_iter().chain(watching)
     }
 

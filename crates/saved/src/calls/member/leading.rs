@@ -202,12 +202,7 @@ impl Calls {
         }
         let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
         if call.is_some_and(|call| !call.is_free) {
-            self.quota.check(
-                (&size, &draft),
-                &self.writing,
-                &reconciler.records,
-                cx.tip_height(),
-            )?;
+            self.quota.check((&size, &draft), &self.writing, &reconciler.records, cx)?;
         }
         if is_parked {
             self.park_call(draft, reconciler, cx)?;

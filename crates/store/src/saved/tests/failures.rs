@@ -202,7 +202,9 @@ fn on_a_full_disk(
     let Fixture { disk, log, .. } = Fixture::new();
     disk.set_capacity(3 << 20);
     let (queue, writes) = mpsc::channel();
-    let writer = thread::spawn(move || run_writer(log, Spares::default(), &writes, drop));
+    let writer = thread::spawn(move || {
+        run_writer((log, Default::default()), Spares::default(), &writes, drop)
+    });
     let write = |changes, spares| {
         let (done, result) = mpsc::channel();
         let done = Box::new(move |result| done.send(result).unwrap());
@@ -315,7 +317,12 @@ fn spares_without_a_name_outlast_restarts_and_lending_until_the_log_takes_their_
                 .unwrap();
         }
         drop(queue);
-        run_writer(Fixture::start(disk.clone()).unwrap().log, spares, &writes, drop);
+        run_writer(
+            (Fixture::start(disk.clone()).unwrap().log, Default::default()),
+            spares,
+            &writes,
+            drop,
+        );
         assert_eq!(found(), notes(rung));
     }
     let mut spares = Spares::read(&disk).unwrap();
