@@ -1,6 +1,6 @@
 //! The records, wherever they are: the catalog, the cache and the disk, kept in step.
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -31,6 +31,8 @@ const MAX_IMPORTED_ANCESTOR_BYTES: usize = 512 << 10;
 const MAX_SHARED_BYTES: u64 = 256 << 20;
 /// Ancestors have this much room however small the quota is.
 const MIN_ROOM_BYTES: u64 = 16 << 20;
+/// Fetching a record takes as long as judging this many inputs.
+const RECORD_EFFORT: u64 = 32;
 
 /// Every record of one node.
 #[derive(Debug)]
@@ -45,6 +47,8 @@ pub(super) struct Records {
     pub(super) made_without_calls: u64,
     /// What has been saved since the watcher last looked for the armed records that this ends.
     pub(super) just_saved: Vec<Arc<Record>>,
+    /// See [`Saved::effort`](crate::Saved::effort).
+    pub(super) effort: Cell<u64>,
     /// Records grow only while all of them take less than this. It is half of the quota, and shared
     /// ancestors get a quarter, so no reorganization takes the last quarter from new packages.
     growth_limit_bytes: u64,
@@ -63,6 +67,7 @@ impl Records {
             next_serial: Serial(0),
             made_without_calls: 0,
             just_saved: Vec::new(),
+            effort: Cell::new(0),
             growth_limit_bytes: (settings.quota_bytes / 2).max(MIN_ROOM_BYTES),
             taken_from_height: None,
         }
@@ -102,10 +107,13 @@ impl Records {
 
     /// A record with the ancestors that it borrows, from memory or with one read of the disk.
     pub(super) fn get(&self, slot: RecordSlot) -> Result<Arc<Record>, StorageError> {
-        match self.cache.get(slot) {
-            Some(shown) => Ok(shown.record.clone()),
-            None => Ok(Arc::new(self.with_loans(slot, self.read(slot)?.record))),
-        }
+        let record = match self.cache.get(slot) {
+            Some(shown) => shown.record.clone(),
+            None => Arc::new(self.with_loans(slot, self.read(slot)?.record)),
+        };
+        let inputs: usize = record.all_txs().map(Tx::input_count).sum();
+        self.effort.set(self.effort.get() + RECORD_EFFORT + inputs as u64);
+        Ok(record)
     }
 
     /// The same, for a record that may stay in memory. What is pooled of it is not held twice.

@@ -35,6 +35,8 @@ const INLINE_BODY_BYTES: usize = 128 << 10;
 const CALLS_PER_TRIP: usize = 256;
 /// A trip also ends once its reads have copied this many items, which wait in memory to be written.
 const ITEMS_PER_TRIP: usize = 1_024;
+/// Or once they have spent this much on saved records, which is a few milliseconds.
+const EFFORT_PER_TRIP: u64 = 32_768;
 /// No read copies more than a cluster. Any other items share the node's memory, or that of the request.
 const MOST_COPIED_ITEMS: usize = 64;
 /// A request's reads take a further place for each of these, since its lists take as long to look up.
@@ -195,7 +197,9 @@ async fn read_together(
     let _turn = backend.turn(Errand::Reading, count + body_bytes / BYTES_PER_PLACE).await;
     let trip = backend.node.read(move |node| {
         let (mut outcomes, mut items) = (Vec::with_capacity(count), 0);
+        let has_effort_left = node.allow_effort(EFFORT_PER_TRIP);
         while items < ITEMS_PER_TRIP
+            && has_effort_left()
             && let Some(read) = reads.pop_front()
         {
             let outcome = read(node);

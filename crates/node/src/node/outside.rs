@@ -11,20 +11,30 @@ use crate::{Node, StorageError};
 const JUDGING_TIME: Duration = Duration::from_secs(1);
 
 impl Node {
-    /// What spends `coin`, if that is pooled or [kept out](Self::saved_tx_kept_out).
-    pub fn unconfirmed_spender(&self, coin: OutPoint) -> Result<Option<Tx>, StorageError> {
-        match self.pool.spender(&coin) {
+    /// Finds what spends a coin, if that is pooled or [kept out](Self::saved_tx_kept_out). Keep it for all the
+    /// coins of a call.
+    pub fn unconfirmed_spenders(&self) -> impl FnMut(OutPoint) -> Result<Option<Tx>, StorageError> {
+        let mut kept_out = self.saved.kept_out_spenders(&self.pool, &self.chain);
+        move |coin| match self.pool.spender(&coin) {
             Some(key) => Ok(self.pool.tx(key).cloned()),
-            None => self.saved.kept_out_spender(coin, &self.pool, &self.chain),
+            None => kept_out(coin),
         }
     }
 
-    /// A transaction that is pooled or kept out.
-    pub fn unconfirmed_tx(&self, txid: Txid) -> Result<Option<Tx>, StorageError> {
-        match self.pool.key_of(&txid) {
+    /// The same for finding transactions.
+    pub fn unconfirmed_txs(&self) -> impl FnMut(Txid) -> Result<Option<Tx>, StorageError> {
+        let mut kept_out = self.saved.kept_out_txs(&self.pool, &self.chain);
+        move |txid| match self.pool.key_of(&txid) {
             Some(key) => Ok(self.pool.tx(key).cloned()),
-            None => self.saved_tx_kept_out(txid),
+            None => kept_out(txid),
         }
+    }
+
+    /// Tells whether reads have spent less than this much [effort](ferro_saved::Saved::effort) on saved records,
+    /// from now on.
+    pub fn allow_effort(&self, effort: u64) -> impl Fn() -> bool {
+        let before = self.saved.effort();
+        move || self.saved.effort() - before < effort
     }
 
     /// Adds one slice of all kept-out transactions to `txids`, and returns where the next begins.

@@ -6,7 +6,7 @@
 
 mod rivals;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_pool::Pool;
@@ -18,9 +18,9 @@ use crate::reconciler::Reconciler;
 use crate::record::Record;
 use crate::{Saved, StorageError};
 
-/// One slice of a listing looks at this many records, and reads this many of them.
+/// One slice of a listing looks at this many records, and ends sooner after this much [effort](Saved::effort).
 const SLOTS_PER_SLICE: usize = 16_384;
-const READS_PER_SLICE: usize = 64;
+const EFFORT_PER_SLICE: u64 = 8_192;
 
 impl Reconciler {
     /// Notes that a record's transactions may be about to come into view or to leave it, unless the
@@ -89,22 +89,50 @@ impl Saved {
         !self.reconciler.scanner.is_idle() && self.reconciler.records.catalog.stats().waiting > 0
     }
 
-    /// The kept-out transaction that spends `coin`, if there is one.
-    pub fn kept_out_spender(
+    /// A measure of all the work on records so far, in which an input counts one. That is about a quarter of a
+    /// microsecond. A stranger chooses how large a record is, so readers go by this, and not by their questions' number.
+    pub fn effort(&self) -> u64 {
+        self.reconciler.records.effort.get()
+    }
+
+    /// Does as [`shown_outside`](Self::shown_outside), and judges each transaction only once.
+    pub fn kept_out_txs(
         &self,
-        coin: OutPoint,
         pool: &Pool,
         chain: &dyn ChainView,
-    ) -> Result<Option<Tx>, StorageError> {
-        let mut contest = Contest::new(&self.reconciler, pool, chain);
-        for slot in rivals::best_spenders(&self.reconciler, coin) {
-            if let Some(txid) = contest.spender_in(slot, coin)?
-                && let Some(tx) = self.shown_outside(txid, pool, chain)?
-            {
-                return Ok(Some(tx));
+    ) -> impl FnMut(Txid) -> Result<Option<Tx>, StorageError> {
+        let mut judged = BTreeMap::<Txid, Option<Tx>>::new();
+        move |txid| {
+            if self.reconciler.records.catalog.find(Subject::Tx(txid)).next().is_none() {
+                return Ok(None);
             }
+            Ok(match judged.entry(txid) {
+                btree_map::Entry::Occupied(known) => known.get().clone(),
+                btree_map::Entry::Vacant(place) => {
+                    place.insert(self.shown_outside(txid, pool, chain)?).clone()
+                }
+            })
         }
-        Ok(None)
+    }
+
+    /// Finds the kept-out transaction that spends a coin. One record's coins together cost little more than one.
+    pub fn kept_out_spenders<'a>(
+        &'a self,
+        pool: &'a Pool,
+        chain: &'a dyn ChainView,
+    ) -> impl FnMut(OutPoint) -> Result<Option<Tx>, StorageError> {
+        let mut contest = Contest::new(&self.reconciler, pool, chain);
+        let mut shown = self.kept_out_txs(pool, chain);
+        move |coin| {
+            for slot in rivals::best_spenders(&self.reconciler, coin) {
+                if let Some(txid) = contest.spender_in(slot, coin)?
+                    && let Some(tx) = shown(txid)?
+                {
+                    return Ok(Some(tx));
+                }
+            }
+            Ok(None)
+        }
     }
 
     /// Adds one slice of all kept-out transactions to `txids`, and returns where the next begins.
@@ -116,15 +144,14 @@ impl Saved {
     ) -> Result<Option<usize>, StorageError> {
         let records = &self.reconciler.records;
         let end = records.catalog.slot_count().min(start + SLOTS_PER_SLICE);
-        let mut reads = 0;
+        let most_effort = self.effort() + EFFORT_PER_SLICE;
         for at in start..end {
             let entry = records.catalog.range(at..at + 1).next();
             let outside = entry.filter(|(_, entry)| entry.is_open() && may_be_outside(entry.state));
             let Some((slot, _)) = outside else { continue };
-            if reads == READS_PER_SLICE {
+            if self.effort() >= most_effort {
                 return Ok(Some(at));
             }
-            reads += 1;
             for tx in self.reconciler.shown_txs(slot, &*records.get(slot)?) {
                 txids.extend(self.shown_outside(tx.txid(), pool, chain)?.map(|tx| tx.txid()));
             }

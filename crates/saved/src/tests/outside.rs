@@ -30,7 +30,7 @@ impl Reader {
         assert_eq!(txids, told.collect());
         for tx in expected {
             for coin in tx.outpoints() {
-                assert_eq!(saved.kept_out_spender(coin, pool, chain).unwrap().as_ref(), Some(*tx));
+                assert_eq!(saved.kept_out_spenders(pool, chain)(coin).unwrap().as_ref(), Some(*tx));
             }
         }
     }
@@ -72,4 +72,42 @@ fn only_the_last_of_many_waiting_bumps_is_shown() {
         rig.submit(&[&parent, &bump]).unwrap();
         reader.assert_sees(&mut rig, &[], &[&parent, &bump]);
     }
+}
+
+/// Saves a transaction of 100 inputs, which the pool has no room for.
+fn keep_out_a_sweep(rig: &mut Rig, nth: u32) -> Tx {
+    let sweep = spend(&Vec::from_iter((100 * nth..100 * (nth + 1)).map(coin)), 200_000).build();
+    rig.submit(&[&sweep]).unwrap();
+    sweep
+}
+
+#[test]
+fn all_the_coins_of_a_waiting_record_take_no_more_effort_than_one() {
+    let mut rig = full_relay();
+    let sweep = keep_out_a_sweep(&mut rig, 1);
+    for is_hidden in [false, true] {
+        assert!(!is_hidden || rig.relay(&[&spend(&[coin(199)], 900_000).build()]));
+        let [one, many] = [1, 1_000].map(|count| {
+            let before = rig.saved.effort();
+            let mut spender = rig.saved.kept_out_spenders(&rig.pool, &rig.chain);
+            for coin in Vec::from_iter(sweep.outpoints()).into_iter().cycle().take(count) {
+                assert_eq!(spender(coin).unwrap().is_none(), is_hidden);
+            }
+            rig.saved.effort() - before
+        });
+        assert!(one > 100 && many == one, "{one} for one, and {many} for many");
+    }
+}
+
+#[test]
+fn a_slice_of_a_listing_has_fewer_records_if_they_are_large() {
+    let mut rig = full_relay();
+    let sweeps = Vec::from_iter((1..=60).map(|nth| keep_out_a_sweep(&mut rig, nth).txid()));
+    let (mut listed, mut next) = (Vec::new(), Some(0));
+    while let Some(start) = next {
+        let before = listed.len();
+        next = rig.saved.list_kept_out(start, &mut listed, (&rig.pool, &rig.chain)).unwrap();
+        assert!(listed.len() - before < sweeps.len() / 2);
+    }
+    assert_eq!(listed, sweeps);
 }

@@ -20,8 +20,8 @@ use crate::rpc::turns::Errand;
 const PAGE_BYTES: usize = 2 << 20;
 /// Stops large transactions from holding the main loop while their parents are looked up.
 const MAX_ENTRY_BYTES: usize = 1 << 20;
-/// What it counts for to read a transaction from its saved record.
-const RECORD_BYTES: usize = 8 << 10;
+/// The same for saved records, whether or not they turn out to be shown.
+const MAX_EFFORT: u64 = 16_384;
 
 pub(super) const METHODS: &[Method] = &[
     Method {
@@ -156,18 +156,20 @@ struct Found {
 fn look_up(node: &Node, wanted: Vec<Txid>, since: &mut Since) -> Result<Vec<Found>, StorageError> {
     let added = since.changes.iter().filter(|change| change.is_added).map(|change| change.txid);
     let (mut found, mut bytes) = (Vec::new(), 0);
+    let (mut unconfirmed, has_effort_left) =
+        (node.unconfirmed_txs(), node.allow_effort(MAX_EFFORT));
     for txid in Vec::from_iter(wanted.into_iter().chain(added).take(MAX_POOL_ENTRIES)) {
-        let Some(tx) = node.unconfirmed_tx(txid)? else {
+        if bytes > MAX_ENTRY_BYTES || !has_effort_left() {
+            break;
+        }
+        let Some(tx) = unconfirmed(txid)? else {
             since.changes.push(PoolChange { txid, is_added: false });
             continue;
         };
-        let parents = tx.outpoints().map(|spent| node.unconfirmed_tx(spent.txid));
+        let parents = tx.outpoints().map(|spent| unconfirmed(spent.txid));
         let parents = parents.collect::<Result<_, _>>()?;
-        bytes += tx.bytes().len() + if node.pool().contains(&txid) { 0 } else { RECORD_BYTES };
+        bytes += tx.bytes().len();
         found.push(Found { tx, parents });
-        if bytes > MAX_ENTRY_BYTES {
-            break;
-        }
     }
     Ok(found)
 }

@@ -83,7 +83,7 @@ fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
         if let Some(hash) = block {
             return confirmed(chain, find_block(chain, &hash)?, Search::Txid(txid), verbosity);
         }
-        if let Some(tx) = node.unconfirmed_tx(txid).map_err(|error| storage_failed(&error))? {
+        if let Some(tx) = node.unconfirmed_txs()(txid).map_err(|error| storage_failed(&error))? {
             return Answer::later(parts_of(&tx), move || {
                 Ok(if verbosity == 0 {
                     Found::hex(&tx)
@@ -219,8 +219,8 @@ fn gettxout(args: &Args) -> Result<Plan, RpcError> {
 
 /// The coin as it would be if the whole pool, and what is saved beside it, were the next block.
 fn coin_after_pool(node: &Node, outpoint: OutPoint) -> Result<Option<Coin>, StorageError> {
-    Ok(match node.unconfirmed_tx(outpoint.txid)? {
-        _ if node.unconfirmed_spender(outpoint)?.is_some() => None,
+    Ok(match node.unconfirmed_txs()(outpoint.txid)? {
+        _ if node.unconfirmed_spenders()(outpoint)?.is_some() => None,
         Some(tx) => tx.coin(outpoint.vout, node.chain().tip().height + 1),
         None => node.chain().coin(&outpoint),
     })

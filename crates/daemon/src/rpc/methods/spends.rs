@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use ferro_chain::{BlockHash, BlockReader, Chain, ChainView, GENESIS_TXID, OutPoint, Tx};
-use ferro_node::Node;
+use ferro_node::{Node, StorageError};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_with::skip_serializing_none;
@@ -21,6 +21,8 @@ use crate::rpc::turns::Errand;
 const MAX_BLOCKS_SEARCHED: u32 = 144;
 /// So many outputs are looked up in the chain at once, which takes the main loop a few milliseconds.
 const OUTPUTS_PER_SLICE: usize = 1_024;
+/// What a stranger's or a reader's call may spend on saved records, which is about a tenth of a second.
+const OUTSIDERS_EFFORT: u64 = 1 << 19;
 
 pub(super) const GETTXSPENDINGPREVOUT: Method = Method {
     name: "gettxspendingprevout",
@@ -63,12 +65,13 @@ fn gettxspendingprevout(args: &Args) -> Result<Plan, RpcError> {
         return Err(Code::InvalidParameter.because("outputs: the list is empty"));
     }
     let with_hex = options.return_spending_tx.unwrap_or(false);
+    let effort = if args.role.is_outsider() { OUTSIDERS_EFFORT } else { u64::MAX };
     let searched = if options.mempool_only == Some(false) { outputs.len() } else { 0 };
     if searched <= OUTPUTS_PER_SLICE {
         return Ok(Plan::read(move |node| {
             let mut gone = Gone::default();
             gone.advance(node.chain(), &outputs[..searched]);
-            find_spenders(node, outputs, gone, with_hex)
+            find_spenders(node, outputs, gone, with_hex, effort)
         }));
     }
     let slice = move |node: &Node, (outputs, mut gone): (Vec<OutPoint>, Gone)| {
@@ -76,14 +79,20 @@ fn gettxspendingprevout(args: &Args) -> Result<Plan, RpcError> {
             return ControlFlow::Break(Err(RpcError::not_ready(why)));
         }
         match gone.advance(node.chain(), &outputs[..searched]) {
-            true => ControlFlow::Break(find_spenders(node, outputs, gone, with_hex)),
+            true => ControlFlow::Break(find_spenders(node, outputs, gone, with_hex, effort)),
             false => ControlFlow::Continue((outputs, gone)),
         }
     };
     Ok(Plan::sliced((outputs, Gone::default()), slice).in_turn(Errand::Inquiry))
 }
 
-fn find_spenders(node: &Node, outputs: Vec<OutPoint>, gone: Gone, with_hex: bool) -> Outcome {
+fn find_spenders(
+    node: &Node,
+    outputs: Vec<OutPoint>,
+    gone: Gone,
+    with_hex: bool,
+    effort: u64,
+) -> Outcome {
     #[skip_serializing_none]
     #[derive(Serialize)]
     struct Spend {
@@ -93,11 +102,17 @@ fn find_spenders(node: &Node, outputs: Vec<OutPoint>, gone: Gone, with_hex: bool
         spendingtx: Option<Hex<Vec<u8>>>,
         blockhash: Option<Id>,
     }
-    let pooled = outputs.iter().map(|outpoint| node.unconfirmed_spender(*outpoint));
-    let pooled: Vec<_> =
-        pooled.collect::<Result<_, _>>().map_err(|error| storage_failed(&error))?;
+    let has_effort_left = node.allow_effort(effort);
+    let checked = |found: Result<Option<Tx>, StorageError>| match has_effort_left() {
+        true => found.map_err(|error| storage_failed(&error)),
+        false => Err(Code::Misc
+            .because("These outputs concern too many packages outside the pool; ask for fewer")),
+    };
+    let pooled = outputs.iter().copied().map(node.unconfirmed_spenders()).map(checked);
+    let pooled: Vec<_> = pooled.collect::<Result<_, _>>()?;
+    let mut unconfirmed = node.unconfirmed_txs();
     for outpoint in gone.unplaced {
-        if node.unconfirmed_tx(outpoint.txid).map_err(|error| storage_failed(&error))?.is_none() {
+        if checked(unconfirmed(outpoint.txid))?.is_none() {
             return Err(may_be_forgotten(node.chain(), outpoint));
         }
     }
