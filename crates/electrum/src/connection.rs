@@ -224,7 +224,7 @@ impl Request {
     }
 
     fn finish(self) -> Vec<u8> {
-        self.replies.finish().1.as_ref().to_vec()
+        self.replies.finish().1.to_vec()
     }
 }
 

@@ -4,7 +4,6 @@ use std::io::Write;
 use std::iter::Peekable;
 use std::vec;
 
-use axum::body::Bytes;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -49,6 +48,7 @@ pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response
     let mut leave_to_run = Ok(());
     while let Some(first) = calls.next() {
         let first = leave_to_run.and(replies.check_room(0)).and(first);
+        let are_changes = first.as_ref().is_ok_and(Call::is_change);
         let outcomes = match first {
             Ok(first) => carry_out(gateway, &take_run(first, &mut calls), &mut waiting_since).await,
             Err(error) => vec![Err(error)],
@@ -56,7 +56,8 @@ pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response
         for outcome in outcomes {
             replies.push(|json| {
                 let written = json.write_all(outcome?.get().as_bytes());
-                written.map_err(|why| Code::Misc.because(why.to_string()))
+                written.map_err(|why| Code::Misc.because(why.to_string()))?;
+                if are_changes { Ok(()) } else { json.check_answer() }
             });
         }
         // Calls that fail at once wait for nothing, and would keep the thread from other clients.
@@ -64,7 +65,7 @@ pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response
         leave_to_run = may_go_on();
     }
     let (status, json) = replies.finish();
-    (status, [(CONTENT_TYPE, "application/json")], Bytes::from_owner(json)).into_response()
+    (status, [(CONTENT_TYPE, "application/json")], json).into_response()
 }
 
 /// `waiting_since` is since when the request's changes have had no verdict, if its last ones got none.

@@ -13,10 +13,12 @@ use serde_json::value::RawValue;
 
 use crate::error::{Code, RpcError};
 use crate::limit::Permit;
-use crate::text::{Budget, Text};
+use crate::text::{Budget, Share, Text, not_run};
 
 /// Stops one request from queueing work, and holding replies, without end.
 pub const MAX_BATCH_CALLS: usize = 100_000;
+/// The room of a request's elements covers an id of this length.
+const SHORT_ID_BYTES: usize = 64;
 
 /// The calls in one HTTP request. They borrow from its body: nothing is copied until an argument
 /// is decoded.
@@ -87,6 +89,10 @@ impl Envelope {
         Self { dialect, id: Some(RawValue::NULL.to_owned()) }
     }
 
+    fn id(&self) -> &str {
+        self.id.as_deref().unwrap_or(RawValue::NULL).get()
+    }
+
     /// A notification is run but not answered.
     fn is_notification(&self) -> bool {
         self.dialect == Dialect::V2 && self.id.is_none()
@@ -104,23 +110,20 @@ impl Envelope {
             Dialect::Legacy => (r#"{"result":"#, r#","error":null"#, r#"{"result":null,"error":"#),
         };
         out.start_answer();
-        out.unbounded().extend_from_slice(before_result.as_bytes());
+        out.append(before_result.as_bytes());
         let status = match write_result(out) {
             Ok(()) => {
-                out.unbounded().extend_from_slice(after_result.as_bytes());
+                out.append(after_result.as_bytes());
                 StatusCode::OK
             }
             Err(error) => {
                 out.take_answer_back();
-                out.unbounded().extend_from_slice(before_error.as_bytes());
-                serde_json::to_writer(out.unbounded(), &error).expect("an error is plain data");
+                out.append(before_error.as_bytes());
+                out.append(&serde_json::to_vec(&error).expect("an error is plain data"));
                 self.status_of(error.code)
             }
         };
-        let out = out.unbounded();
-        out.extend_from_slice(br#","id":"#);
-        out.extend_from_slice(self.id.as_deref().unwrap_or(RawValue::NULL).get().as_bytes());
-        out.push(b'}');
+        [r#","id":"#, self.id(), "}"].iter().for_each(|part| out.append(part.as_bytes()));
         status
     }
 
@@ -139,19 +142,31 @@ pub struct Replies {
     is_batch: bool,
     /// One for each call that has no reply yet.
     envelopes: std::vec::IntoIter<Envelope>,
+    /// The room of their long ids, or why no call is run.
+    ids: Result<Option<Share>, RpcError>,
     json: Text,
     status: StatusCode,
 }
 
 impl Replies {
-    /// Starts the reply to the calls that have these `envelopes`.
-    pub fn new(is_batch: bool, envelopes: Vec<Envelope>, budget: &Budget) -> Self {
+    /// Starts the reply to the calls that have these `envelopes`. If there is no room to repeat their long ids,
+    /// those become null, and there is no room for any call.
+    pub fn new(is_batch: bool, mut envelopes: Vec<Envelope>, budget: &Budget) -> Self {
+        let is_long = |envelope: &Envelope| envelope.id().len() > SHORT_ID_BYTES;
+        let long = envelopes.iter().filter(|envelope| is_long(envelope));
+        let ids = match long.map(|envelope| envelope.id().len()).sum() {
+            0 => Ok(None),
+            bytes => budget.take_for_echo(bytes).map(Some).ok_or_else(not_run),
+        };
+        for envelope in envelopes.iter_mut().filter(|envelope| ids.is_err() && is_long(envelope)) {
+            *envelope = Envelope::anonymous(envelope.dialect);
+        }
         let mut json = Text::new(budget);
         // As in Core, an empty batch gets an empty list. One of notifications gets nothing.
         if is_batch && envelopes.is_empty() {
-            json.unbounded().push(b'[');
+            json.append(b"[");
         }
-        Self { is_batch, envelopes: envelopes.into_iter(), json, status: StatusCode::OK }
+        Self { is_batch, envelopes: envelopes.into_iter(), ids, json, status: StatusCode::OK }
     }
 
     /// Keeps the room of the request's [elements](crate::requests::Upload::elements) until it is sent.
@@ -163,6 +178,7 @@ impl Replies {
     /// What to answer in place of running the next call, if the reply has grown too large.
     /// `unwritten_bytes` are those that the server will add as it sends it.
     pub fn check_room(&mut self, unwritten_bytes: usize) -> Result<(), RpcError> {
+        self.ids.as_ref().map_err(RpcError::clone)?;
         self.json.check_room(unwritten_bytes)
     }
 
@@ -173,23 +189,21 @@ impl Replies {
             return;
         }
         if self.is_batch {
-            let json = self.json.unbounded();
-            json.push(if json.is_empty() { b'[' } else { b',' });
+            self.json.append(if self.json.size_bytes() == 0 { b"[" } else { b"," });
         }
         self.status = envelope.write_reply(&mut self.json, write_result);
     }
 
     /// The HTTP status and body.
     pub fn finish(mut self) -> (StatusCode, Text) {
-        let json = self.json.unbounded();
-        if json.is_empty() {
+        if self.json.size_bytes() == 0 {
             return (StatusCode::NO_CONTENT, self.json);
         }
         if self.is_batch {
-            json.push(b']');
+            self.json.append(b"]");
             self.status = StatusCode::OK;
         }
-        json.push(b'\n');
+        self.json.append(b"\n");
         (self.status, self.json)
     }
 }
@@ -278,6 +292,8 @@ fn invalid(message: impl Into<String>) -> RpcError {
 
 #[cfg(test)]
 mod tests {
+    use axum::response::IntoResponse;
+
     use super::*;
 
     /// Answers 7 to the method `ok`, and fails any other after writing half a result.
@@ -285,10 +301,10 @@ mod tests {
         let (envelope, request) = Body::parse(body.as_bytes()).calls.remove(0);
         let mut out = Text::new(&Budget::default());
         let status = envelope.write_reply(&mut out, |out| {
-            out.unbounded().push(b'7');
+            out.append(b"7");
             (request?.method == "ok").then_some(()).ok_or(Code::NotFound.because("no"))
         });
-        (status.as_u16(), String::from_utf8(out.as_ref().into()).unwrap())
+        (status.as_u16(), String::from_utf8(out.to_vec()).unwrap())
     }
 
     #[test]
@@ -340,7 +356,7 @@ mod tests {
         let Body { is_batch, calls } = Body::parse("\u{feff}[]".as_bytes());
         assert!(calls.is_empty());
         let (status, reply) = Replies::new(is_batch, Vec::new(), &Budget::default()).finish();
-        assert_eq!((status, reply.as_ref()), (StatusCode::OK, &b"[]\n"[..]));
+        assert_eq!((status, reply.to_vec()), (StatusCode::OK, b"[]\n".to_vec()));
     }
 
     #[test]
@@ -350,5 +366,36 @@ mod tests {
         let calls = Body::parse(body).calls;
         let silent: Vec<_> = calls.iter().map(|(envelope, _)| envelope.is_notification()).collect();
         assert_eq!(silent, [true, false, false, false]);
+    }
+
+    #[test]
+    fn long_ids_take_room_before_their_calls_run_and_until_they_are_sent() {
+        let budget = Budget::new(8 << 20, 8 << 20);
+        let body = format!(r#"[{{"id":"{}"}},{{"id":7}}]"#, "x".repeat(3 << 20));
+        let start = || {
+            let calls = Body::parse(body.as_bytes()).calls.into_iter();
+            Replies::new(true, calls.map(|(envelope, _)| envelope).collect(), &budget)
+        };
+        let answer = |mut replies: Replies| {
+            for _ in 0..2 {
+                let room = replies.check_room(0);
+                replies.push(|json| room.map(|()| json.append(b"1")));
+            }
+            replies.finish().1
+        };
+        let (unread, _waiting) = (answer(start()).into_response(), start());
+        let refused: serde_json::Value = serde_json::from_slice(&answer(start()).to_vec()).unwrap();
+        assert!(refused[0]["id"].is_null() && refused[1]["id"] == 7);
+        assert!((0..2).all(|at| refused[at]["error"]["message"] == not_run().message));
+        drop(unread);
+        assert!(start().check_room(0).is_ok());
+    }
+
+    #[test]
+    fn no_error_repeats_much_of_its_request() {
+        let long = "é".repeat(1 << 20);
+        for error in [Code::Misc.because(&long), Code::Misc.because("wrong").within(&long)] {
+            assert!(error.message.capacity() < 16 << 10);
+        }
     }
 }

@@ -7,6 +7,9 @@ use ferro_chain::StoreError;
 use serde::{Serialize, Serializer};
 use serde_json::value::RawValue;
 
+/// Errors are written whatever the budget says, and may repeat what a client has sent.
+const MAX_MESSAGE_BYTES: usize = 4 << 10;
+
 /// Why a call failed. The message says what was wrong; the code is what clients branch on.
 #[derive(Debug, Clone, Serialize, thiserror::Error)]
 #[error("{message}")]
@@ -33,7 +36,7 @@ impl RpcError {
 
     /// Names the argument, or the part of one, that the message is about.
     pub fn within(self, place: &str) -> Self {
-        Self { message: format!("{place}: {}", self.message), ..self }
+        Self { message: shortened(format!("{place}: {}", self.message)), ..self }
     }
 
     /// The node did nothing, because it has yet to catch up.
@@ -100,7 +103,14 @@ pub enum Code {
 impl Code {
     /// An error with this code.
     pub fn because(self, message: impl Into<String>) -> RpcError {
-        RpcError { code: self, message: message.into(), data: None }
+        RpcError { code: self, message: shortened(message.into()), data: None }
+    }
+}
+
+fn shortened(message: String) -> String {
+    match message.len() > MAX_MESSAGE_BYTES {
+        true => format!("{}…", &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)]),
+        false => message,
     }
 }
 

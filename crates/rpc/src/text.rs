@@ -4,6 +4,10 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use axum::body::{Body, Bytes};
+use axum::http::header::CONTENT_LENGTH;
+use axum::response::{IntoResponse, Response};
+use futures_util::stream;
 use tokio::time::Instant;
 
 use crate::error::{Code, RpcError};
@@ -19,7 +23,9 @@ const ALL_REPLIES_BYTES: usize = 2 << 30;
 const SMALL_BYTES: usize = 1 << 20;
 /// The step by which room is taken.
 const STEP_BYTES: usize = 128 << 10;
-const MARGIN_BYTES: usize = 16 << 10;
+/// A long text is kept in pieces of this size. One buffer would be copied as it grew, and the allocator could
+/// seldom use the old ones again.
+const PIECE_BYTES: usize = 256 << 10;
 
 /// The memory that a server's large replies share. Clones share it.
 #[derive(Clone, Debug)]
@@ -43,7 +49,10 @@ pub struct Share {
 /// A reply, as it grows and until it has been sent. Writing to it fails at a bound.
 #[derive(Debug)]
 pub struct Text {
-    bytes: Vec<u8>,
+    /// All but the last piece, and their length.
+    full: Vec<Vec<u8>>,
+    full_bytes: usize,
+    last: Vec<u8>,
     share: Share,
     /// Where the answer that is being written starts.
     answer_start: usize,
@@ -90,9 +99,18 @@ impl Budget {
 
     /// Room for a reply of this length, if there is any.
     pub fn take(&self, bytes: usize) -> Option<Share> {
+        self.take_beyond(SMALL_BYTES, bytes)
+    }
+
+    /// Room for what a reply must repeat of its request, before any of that is run.
+    pub(crate) fn take_for_echo(&self, bytes: usize) -> Option<Share> {
+        self.take_beyond(self.sure_bytes, bytes)
+    }
+
+    fn take_beyond(&self, sure_bytes: usize, bytes: usize) -> Option<Share> {
         let mut share = Share { budget: self.clone(), bytes: 0 };
         share.cover(bytes);
-        (!share.is_overdrawn(SMALL_BYTES)).then_some(share)
+        (!share.is_overdrawn(sure_bytes)).then_some(share)
     }
 }
 
@@ -127,7 +145,9 @@ impl Text {
     pub(crate) fn new(budget: &Budget) -> Self {
         let share = Share { budget: budget.clone(), bytes: 0 };
         Self {
-            bytes: Vec::with_capacity(1 << 10),
+            full: Vec::new(),
+            full_bytes: 0,
+            last: Vec::with_capacity(1 << 10),
             share,
             answer_start: 0,
             held: Vec::new(),
@@ -135,9 +155,52 @@ impl Text {
         }
     }
 
-    /// For parts whose length no client chooses.
-    pub fn unbounded(&mut self) -> &mut Vec<u8> {
-        &mut self.bytes
+    /// The last piece and where it starts, for adding parts whose length no client chooses.
+    pub fn unbounded(&mut self) -> (&mut Vec<u8>, usize) {
+        (&mut self.last, self.full_bytes)
+    }
+
+    /// Its length.
+    pub fn size_bytes(&self) -> usize {
+        self.full_bytes + self.last.len()
+    }
+
+    /// A copy in one piece.
+    pub fn to_vec(&self) -> Vec<u8> {
+        Vec::from_iter(self.full.iter().chain([&self.last]).map(Vec::as_slice)).concat()
+    }
+
+    /// Its pieces, in order. It keeps its room until the last is dropped.
+    pub fn into_pieces(mut self) -> impl Iterator<Item = Bytes> {
+        self.share.cover(self.size_bytes());
+        let full = std::mem::take(&mut self.full).into_iter().map(Bytes::from);
+        full.chain([Bytes::from_owner(LastPiece(self))])
+    }
+
+    /// Adds what must be written whatever the budget says. It is counted all the same.
+    #[inline]
+    pub(crate) fn append(&mut self, mut bytes: &[u8]) {
+        while self.last.len() + bytes.len() > PIECE_BYTES {
+            let fitting;
+            (fitting, bytes) = bytes.split_at(PIECE_BYTES.saturating_sub(self.last.len()));
+            self.last.reserve_exact(fitting.len());
+            self.last.extend_from_slice(fitting);
+            self.full_bytes += self.last.len();
+            self.full.push(std::mem::replace(&mut self.last, Vec::with_capacity(PIECE_BYTES)));
+        }
+        self.last.extend_from_slice(bytes);
+    }
+
+    /// An error if the answer that was just written is not short, and has no room. It is for those that report no
+    /// change, and so can be taken back.
+    pub fn check_answer(&mut self) -> Result<(), RpcError> {
+        let sure_bytes = self.share.budget.sure_bytes;
+        self.share.cover(self.size_bytes());
+        let is_long = self.size_bytes() - self.answer_start >= sure_bytes;
+        match is_long && self.share.is_overdrawn(sure_bytes) {
+            true => Err(Code::Misc.because(NO_ROOM)),
+            false => Ok(()),
+        }
     }
 
     /// Takes room for memory that the reply keeps in use, apart from its text, until it has been sent.
@@ -148,26 +211,31 @@ impl Text {
 
     /// An error if no further call should be run. `unwritten_bytes` belong to the reply too.
     pub(crate) fn check_room(&mut self, unwritten_bytes: usize) -> Result<(), RpcError> {
-        self.share.cover(self.bytes.len());
-        if self.bytes.len() + unwritten_bytes > self.share.budget.reply_bytes {
+        self.share.cover(self.size_bytes());
+        if self.size_bytes() + unwritten_bytes > self.share.budget.reply_bytes {
             return Err(Code::Misc.because("Not run: the batch's reply is already too large"));
         }
         match self.share.is_overdrawn(self.share.budget.sure_bytes) {
-            true => Err(Code::Misc.because(format!("Not run: {NO_ROOM}"))),
+            true => Err(not_run()),
             false => Ok(()),
         }
     }
 
     pub(crate) fn start_answer(&mut self) {
-        self.answer_start = self.bytes.len();
+        self.answer_start = self.size_bytes();
     }
 
     pub(crate) fn take_answer_back(&mut self) {
-        let was_large = self.bytes.len() - self.answer_start > SMALL_BYTES;
-        self.bytes.truncate(self.answer_start);
-        if was_large {
-            self.bytes.shrink_to_fit();
-            self.share.cover(self.bytes.len());
+        while self.full_bytes > self.answer_start
+            && let Some(piece) = self.full.pop()
+        {
+            self.full_bytes -= piece.len();
+            self.last = piece;
+        }
+        self.last.truncate(self.answer_start - self.full_bytes);
+        if self.share.bytes > self.size_bytes() {
+            self.last.shrink_to_fit();
+            self.share.cover(self.size_bytes());
         }
     }
 
@@ -189,18 +257,18 @@ impl Text {
 /// Why a large answer is not given just now.
 pub const NO_ROOM: &str = "too many large replies are under way; try again";
 
+pub(crate) fn not_run() -> RpcError {
+    Code::Misc.because(format!("Not run: {NO_ROOM}"))
+}
+
 impl io::Write for Text {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let length = self.bytes.len() + bytes.len();
+        let length = self.size_bytes() + bytes.len();
         if length >= self.answer_start.max(self.share.bytes) + SMALL_BYTES {
             self.make_room(length)?;
         }
-        // A buffer that doubled could take twice what it is counted for. The margin is for envelopes.
-        if length > STEP_BYTES && length + MARGIN_BYTES > self.bytes.capacity() {
-            self.bytes.reserve_exact(bytes.len() + length / 4);
-        }
-        self.bytes.extend_from_slice(bytes);
+        self.append(bytes);
         Ok(bytes.len())
     }
 
@@ -214,9 +282,23 @@ impl io::Write for Text {
     }
 }
 
-impl AsRef<[u8]> for Text {
+impl IntoResponse for Text {
+    fn into_response(mut self) -> Response {
+        if self.full.is_empty() {
+            self.share.cover(self.size_bytes());
+            return Body::from(Bytes::from_owner(LastPiece(self))).into_response();
+        }
+        let length = [(CONTENT_LENGTH, self.size_bytes())];
+        let pieces = stream::iter(self.into_pieces().map(io::Result::Ok));
+        (length, Body::from_stream(pieces)).into_response()
+    }
+}
+
+struct LastPiece(Text);
+
+impl AsRef<[u8]> for LastPiece {
     fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        &self.0.last
     }
 }
 
@@ -247,7 +329,7 @@ mod tests {
     fn an_answer_a_reply_and_all_replies_together_each_have_a_bound() {
         let budget = Budget::new(4 * SMALL_BYTES, 7 * SMALL_BYTES);
         let [mut first, mut second] = [(); 2].map(|()| Text::new(&budget));
-        assert!(!answer(&mut first, 5) && first.as_ref().is_empty());
+        assert!(!answer(&mut first, 5) && first.to_vec().is_empty());
         assert!(answer(&mut first, 3) && first.check_room(0).is_ok());
         assert!(answer(&mut first, 3) && first.check_room(0).is_err());
 
@@ -255,5 +337,32 @@ mod tests {
         assert!(second.write_all(b"small").is_ok() && second.check_room(0).is_ok());
         drop(first);
         assert!(answer(&mut second, 2));
+    }
+
+    #[test]
+    fn a_long_text_is_in_pieces_of_one_size_and_loses_only_what_is_taken_back() {
+        let (mut text, mut expected) = (Text::new(&Budget::default()), Vec::new());
+        let lengths = [1, PIECE_BYTES - 1, 3 * PIECE_BYTES + 7, 0, PIECE_BYTES];
+        for (byte, length) in (0..).zip(lengths) {
+            text.start_answer();
+            text.write_all(&vec![0xff; 2 * length]).unwrap();
+            text.take_answer_back();
+            text.write_all(&vec![byte; length]).unwrap();
+            expected.extend(vec![byte; length]);
+        }
+        let pieces = Vec::from_iter(text.into_pieces());
+        assert!(pieces.iter().all(|piece| piece.len() <= PIECE_BYTES));
+        assert!(pieces.concat() == expected);
+    }
+
+    #[test]
+    fn unread_answers_of_under_a_megabyte_have_a_bound_together() {
+        let budget = Budget::new(8 * SMALL_BYTES, 8 * SMALL_BYTES).for_role(Role::Stranger);
+        let unread = Vec::from_iter((0..100).map_while(|_| {
+            let mut text = Text::new(&budget);
+            text.write_all(&[0; SMALL_BYTES / 2]).unwrap();
+            text.check_answer().ok().map(|()| text.into_response())
+        }));
+        assert_eq!(unread.len(), 12);
     }
 }

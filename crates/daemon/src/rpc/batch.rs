@@ -123,7 +123,7 @@ async fn write(
     let answer = move |mut replies: PartialReply, outcome: Outcome| {
         // A read that is not written might as well not have been run.
         let room = if are_reads { replies.check_room() } else { Ok(()) };
-        replies.with(room.and(outcome))
+        replies.with_if_room(room.and(outcome))
     };
     let items =
         outcomes.iter().try_fold(0_usize, |sum, next| Some(sum.saturating_add(items_of(next)?)));

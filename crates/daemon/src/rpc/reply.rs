@@ -4,7 +4,6 @@
 //! client could not begin to read until the end.
 
 use std::convert::Infallible;
-use std::mem;
 
 use axum::body::{Body, Bytes};
 use axum::http::StatusCode;
@@ -13,14 +12,12 @@ use axum::response::{IntoResponse, Response};
 use ferro_rpc::text::Text;
 use futures_util::future::ready;
 use futures_util::{FutureExt, StreamExt, stream};
-use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use super::envelope::Replies;
 use super::error::RpcError;
 use super::plan::{Insert, Outcome};
 
-const LARGE_REPLY_BYTES: usize = 1 << 20;
 /// The pieces of one reply that are being written at once. It leaves a worker for other calls.
 const PIECES_AHEAD: usize = 3;
 
@@ -46,10 +43,25 @@ impl PartialReply {
         self.replies.check_room(bytes_of(&self.inserts))
     }
 
-    /// Answers the next call.
-    pub fn with(mut self, outcome: Outcome) -> Self {
+    /// Answers the next call, which may have made a change.
+    pub fn with(self, outcome: Outcome) -> Self {
+        self.with_checked(outcome, |_| Ok(()))
+    }
+
+    /// Answers the next call, unless that takes room and there is none.
+    pub fn with_if_room(self, outcome: Outcome) -> Self {
+        self.with_checked(outcome, Text::check_answer)
+    }
+
+    fn with_checked(
+        mut self,
+        outcome: Outcome,
+        check: fn(&mut Text) -> Result<(), RpcError>,
+    ) -> Self {
         self.replies.push(|json| {
-            if let Some(insert) = outcome?.write(json)? {
+            let insert = outcome?.write(json)?;
+            check(json)?;
+            if let Some(insert) = insert {
                 // It keeps its transactions, whose bytes are half of its digits, although they leave the pool.
                 json.hold(insert.bytes / 2)?;
                 self.inserts.push(insert);
@@ -67,17 +79,23 @@ impl PartialReply {
 
 impl IntoResponse for Reply {
     fn into_response(self) -> Response {
-        let length = [(CONTENT_LENGTH, self.json.as_ref().len() + bytes_of(&self.inserts))];
-        let json = Bytes::from_owner(Sent(Some(self.json)));
         if self.inserts.is_empty() {
-            return Body::from(json).into_response();
+            return self.json.into_response();
         }
-        let (mut parts, mut sent) = (Vec::new(), 0);
-        for Insert { at, pieces, .. } in self.inserts {
-            parts.push(ready(json.slice(mem::replace(&mut sent, at)..at)).boxed());
-            parts.extend(pieces.into_iter().map(|piece| on_worker(piece).map(Bytes::from).boxed()));
+        let length = [(CONTENT_LENGTH, self.json.size_bytes() + bytes_of(&self.inserts))];
+        let (mut inserts, mut parts, mut sent) =
+            (self.inserts.into_iter().peekable(), Vec::new(), 0);
+        for mut json in self.json.into_pieces() {
+            let end = sent + json.len();
+            while let Some(Insert { at, pieces, .. }) = inserts.next_if(|insert| insert.at < end) {
+                parts.push(ready(json.split_to(json.len() - (end - at))).boxed());
+                parts.extend(
+                    pieces.into_iter().map(|piece| on_worker(piece).map(Bytes::from).boxed()),
+                );
+            }
+            parts.push(ready(json).boxed());
+            sent = end;
         }
-        parts.push(ready(json.slice(sent..)).boxed());
         let parts = stream::iter(parts).buffered(PIECES_AHEAD).map(Ok::<_, Infallible>);
         (length, Body::from_stream(parts)).into_response()
     }
@@ -85,27 +103,6 @@ impl IntoResponse for Reply {
 
 fn bytes_of(inserts: &[Insert]) -> usize {
     inserts.iter().map(|insert| insert.bytes).sum()
-}
-
-/// A reply's bytes. Handing a large buffer back to the system takes long enough to hold up every
-/// other connection, so a worker does that.
-struct Sent(Option<Text>);
-
-impl AsRef<[u8]> for Sent {
-    fn as_ref(&self) -> &[u8] {
-        self.0.as_ref().map_or(&[], Text::as_ref)
-    }
-}
-
-impl Drop for Sent {
-    fn drop(&mut self) {
-        if self.as_ref().len() > LARGE_REPLY_BYTES
-            && let Ok(runtime) = Handle::try_current()
-        {
-            let bytes = self.0.take();
-            runtime.spawn_blocking(|| drop(bytes));
-        }
-    }
 }
 
 pub(super) async fn on_worker<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

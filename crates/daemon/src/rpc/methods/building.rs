@@ -18,7 +18,9 @@ use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id, template};
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, long_read, unexpected, when_ready};
+use crate::rpc::plan::{
+    Answer, Insert, Outcome, Plan, if_ready, long_read, unexpected, when_ready,
+};
 use crate::rpc::turns::Errand;
 
 pub(super) const METHODS: &[Method] = &[
@@ -136,7 +138,9 @@ impl PendingTemplate {
         let outcome = chosen.map(|chosen| {
             Answer::written(chosen.txs.len(), move |out| {
                 let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                template::write(chosen, tip, block_vbytes, unix_s, out.unbounded()).map(Some)
+                let (piece, start) = out.unbounded();
+                let insert = template::write(chosen, tip, block_vbytes, unix_s, piece)?;
+                Ok(Some(Insert { at: start + insert.at, ..insert }))
             })
         });
         (self, outcome)
