@@ -9,18 +9,20 @@ use std::thread::{self, Thread};
 use std::time::Duration;
 
 use ferro_node::{Call, Input, Node, Reply};
+use ferro_relay::scheduler::Work;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::Gauges;
 
 /// A way to the node from any thread.
 ///
-/// A request is queued when the method is called, not when its future is first polled, and requests
-/// are served in that order, but any may overtake a payment. The queue is bounded by its users: each request has a client waiting.
+/// A request is queued when the method is called, not when its future is first polled. Each class of
+/// [`Work`] has a queue, which is served in order, and bounded by its users: each request has a client waiting.
 #[derive(Clone, Debug)]
 pub struct NodeHandle {
-    requests: mpsc::UnboundedSender<Request>,
-    payments: mpsc::UnboundedSender<Request>,
+    queues: Arc<[mpsc::UnboundedSender<Request>]>,
+    /// The class of this handle's reads and calls.
+    work: Work,
     /// It sleeps either parked, or waiting for the bell and its sockets.
     main_thread: Thread,
     bell: Arc<Notify>,
@@ -31,10 +33,26 @@ pub struct NodeHandle {
 }
 
 /// The main loop's ends of the queues.
-pub(crate) struct Requests {
-    pub(crate) prompt: mpsc::UnboundedReceiver<Request>,
-    /// These are new transactions like gossip's, and may gather with it.
-    pub(crate) payments: mpsc::UnboundedReceiver<Request>,
+pub(crate) struct Requests(Vec<mpsc::UnboundedReceiver<Request>>);
+
+/// Payments are new transactions like gossip's, and may gather with it.
+pub(crate) const PAYMENTS: Work = Work::Fresh;
+/// The questions of wallets and the operator, and then those of strangers and readers. However many they are and
+/// whatever each costs, they are not in a rescue's queue, and get only their class's share of a busy node's time.
+pub(crate) const QUESTIONS: [Work; 2] = [Work::Tip, Work::Repair];
+
+impl Requests {
+    pub(crate) fn has(&self, work: Work) -> bool {
+        !self.0[work as usize].is_empty()
+    }
+
+    /// A question is dropped if its client has gone, or hanging up would be a way to ask without bound.
+    pub(crate) fn take(&mut self, work: Work) -> Option<Request> {
+        self.0[work as usize].try_recv().ok().filter(|request| match request {
+            Request::Call(_, caller) if QUESTIONS.contains(&work) => !caller.is_closed(),
+            _ => true,
+        })
+    }
 }
 
 /// The node stopped before it answered.
@@ -65,21 +83,27 @@ type Reader = Box<dyn FnOnce(&Node, Gauges<'_>) + Send>;
 impl NodeHandle {
     /// Must be called on the main loop's thread.
     pub(crate) fn new() -> (Self, Requests) {
-        let [(requests, prompt), (payments, later)] = [(); 2].map(|()| mpsc::unbounded_channel());
+        let (queues, ends): (Vec<_>, _) =
+            Work::ALL.iter().map(|_| mpsc::unbounded_channel()).unzip();
         let (main_thread, turn_gap_us) = (thread::current(), Arc::default());
         (
             Self {
                 is_told_to_stop: Arc::default(),
-                requests,
-                payments,
+                queues: queues.into(),
+                work: Work::Rescues,
                 main_thread,
                 bell: Arc::default(),
                 is_gathering: Arc::default(),
                 turn_gap_us,
                 committed: Arc::default(),
             },
-            Requests { prompt, payments: later },
+            Requests(ends),
         )
+    }
+
+    /// The same, with its reads and calls in another class.
+    pub(crate) fn in_class(&self, work: Work) -> Self {
+        Self { work, ..self.clone() }
     }
 
     /// Looks at the node between two inputs. The main loop waits, so take only a cheap snapshot.
@@ -98,18 +122,22 @@ impl NodeHandle {
         F: FnOnce(&Node, Gauges<'_>) -> T + Send + 'static,
     {
         let (answer, answered) = oneshot::channel();
-        self.request(Request::Read(Box::new(|node, gauges| {
-            if !answer.is_closed() {
-                drop(answer.send(read(node, gauges)));
-            }
-        })));
+        self.queue(
+            self.work,
+            Request::Read(Box::new(|node, gauges| {
+                if !answer.is_closed() {
+                    drop(answer.send(read(node, gauges)));
+                }
+            })),
+        );
         async { answered.await.map_err(|_| Stopped) }
     }
 
-    /// Asks the node to change something. It does so even if the future is dropped.
+    /// Asks the node to change something. It does so even if the future is dropped, unless this handle is
+    /// one for questions.
     pub fn call(&self, call: Call) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
-        self.request(Request::Call(call, answer));
+        self.queue(self.work, Request::Call(call, answer));
         async { answered.await.map_err(|_| Stopped) }
     }
 
@@ -120,8 +148,8 @@ impl NodeHandle {
         haste: Haste,
     ) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
-        let queue = if haste == Haste::Rescue { &self.requests } else { &self.payments };
-        drop(queue.send(Request::Call(call, answer)));
+        let work = if haste == Haste::Rescue { Work::Rescues } else { PAYMENTS };
+        drop(self.queues[work as usize].send(Request::Call(call, answer)));
         if haste == Haste::Payment {
             self.set_gathering(false);
         }
@@ -162,7 +190,11 @@ impl NodeHandle {
 
     /// If the main loop is gone the request is dropped, which is how its caller learns so.
     pub(crate) fn request(&self, request: Request) {
-        drop(self.requests.send(request));
+        self.queue(Work::Rescues, request);
+    }
+
+    fn queue(&self, work: Work, request: Request) {
+        drop(self.queues[work as usize].send(request));
         self.wake();
     }
 
@@ -183,5 +215,24 @@ impl NodeHandle {
     fn wake(&self) {
         self.bell.notify_one();
         self.main_thread.unpark();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_question_is_in_front_of_a_rescue_and_none_outlives_its_client() {
+        for work in QUESTIONS {
+            let (node, mut requests) = NodeHandle::new();
+            let asking = node.in_class(work);
+            drop(asking.call(Call::ReadBarrier));
+            let _waiting = (asking.call(Call::ReadBarrier), asking.read(|_| ()));
+            drop(asking.submit(Call::MarkComplete, Haste::Rescue));
+            let first = requests.take(Work::Rescues);
+            assert!(matches!(first, Some(Request::Call(Call::MarkComplete, _))));
+            assert_eq!([(); 3].map(|()| requests.take(work).is_some()), [false, true, true]);
+        }
     }
 }

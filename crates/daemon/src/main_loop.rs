@@ -25,7 +25,7 @@ use tracing::debug;
 use crate::NodeHandle;
 use crate::gauges::{Gauges, TurnTimes};
 use crate::group_log::GroupLog;
-use crate::handle::{Request, Requests};
+use crate::handle::{PAYMENTS, QUESTIONS, Request, Requests};
 use crate::headroom::Headroom;
 use crate::holding::Holding;
 use crate::hosts::Hosts;
@@ -167,7 +167,7 @@ impl MainLoop {
         while let Some(turn @ (work, source)) = self.next_turn(now) {
             if now >= started + TURN || self.has_urgent_output && work != Work::Rescues {
                 return ControlFlow::Continue(false);
-            } else if source != Source::Calls {
+            } else if source != Source::Calls || QUESTIONS.contains(&work) {
                 self.start_writes();
             }
             self.take_input(turn)?;
@@ -184,11 +184,8 @@ impl MainLoop {
     fn next_turn(&mut self, now: Moment) -> Option<Turn> {
         let (links, due) = (self.links.waiting(), self.node.poll_work());
         self.scheduler.next(|turn| match turn {
-            (Work::Rescues, Source::Calls) => !self.requests.prompt.is_empty(),
-            (Work::Fresh, Source::Calls) => {
-                !self.handle.is_gathering() && !self.requests.payments.is_empty()
-            }
-            (_, Source::Calls) => false,
+            (PAYMENTS, Source::Calls) if self.handle.is_gathering() => false,
+            (work, Source::Calls) => self.requests.has(work),
             (work, Source::Links) => links[work as usize],
             (work, Source::Own) => due[work as usize] <= now,
         })
@@ -197,10 +194,7 @@ impl MainLoop {
     fn take_input(&mut self, (work, source): Turn) -> ControlFlow<()> {
         match source {
             Source::Calls => {
-                let Requests { prompt, payments } = &mut self.requests;
-                if let Ok(request) =
-                    if work == Work::Rescues { prompt } else { payments }.try_recv()
-                {
+                if let Some(request) = self.requests.take(work) {
                     self.handle_request(request)?;
                 }
             }
@@ -246,7 +240,7 @@ impl MainLoop {
         if self.gathering_since.is_some() && !self.handle.is_gathering() {
             self.handle.set_gathering(true);
             // A payment that has just come may be in haste.
-            if !self.requests.payments.is_empty() {
+            if self.requests.has(PAYMENTS) {
                 return self.handle.set_gathering(false);
             }
         }

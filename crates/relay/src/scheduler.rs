@@ -20,15 +20,15 @@ pub const RESCUE_PRICE: u32 = 6;
 /// The classes of work, the most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
-    /// The node's own clients, its group and its courier, and rescues from links that are proven.
+    /// Its own clients' packages, its group and its courier, and rescues from links that are proven.
     Rescues,
-    /// Following the chain, and what that means for saved packages.
+    /// Following the chain, what that means for saved packages, and wallets' questions.
     Tip,
     /// Payments that proven links carry, their passing on and their receipts. Gossip only repeats those.
     Payments,
     /// Other new transactions.
     Fresh,
-    /// Other nodes' repeats and questions, and forks.
+    /// Other nodes' repeats, their questions and those of other clients, and forks.
     Repair,
     /// Whatever a free identity can cause.
     Strangers,

@@ -20,9 +20,10 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::sync::watch;
-use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
+
+use crate::turnstile::Turnstile;
 
 const MAX_EVENTS: usize = 1 << 17;
 /// Stops a stranger from filling the log's memory with large transactions that displace saved ones.
@@ -58,7 +59,7 @@ pub struct Filter {
 
 /// The latest events. Clones share them.
 #[derive(Clone, Debug)]
-pub struct EventLog<E>(Arc<watch::Sender<Log<E>>>);
+pub struct EventLog<E>(Arc<watch::Sender<Log<E>>>, Turnstile);
 
 #[derive(Debug)]
 struct Log<E> {
@@ -85,7 +86,7 @@ impl<E> Default for EventLog<E> {
     fn default() -> Self {
         let start_id = crate::unix_us();
         let log = Log { start_id, last_id: start_id, events: VecDeque::new(), bytes: 0 };
-        Self(Arc::new(watch::Sender::new(log)))
+        Self(Arc::new(watch::Sender::new(log)), Turnstile::default())
     }
 }
 
@@ -126,7 +127,7 @@ impl<E: Logged> EventLog<E> {
         };
         // An id without data dispatches nothing, but lets a client resume before its first event.
         let opening = Bytes::from(format!(": ferro\nid: {position}\n\n"));
-        let cursor = Cursor { log, position, filter, unwritten: None };
+        let cursor = Cursor { log, turnstile: self.1.clone(), position, filter, unwritten: None };
         let rest = stream::unfold(cursor, |mut cursor| async move {
             Some((cursor.next_chunk().await?, cursor))
         });
@@ -160,6 +161,7 @@ impl<E: Clone> Log<E> {
 
 struct Cursor<E> {
     log: watch::Receiver<Log<E>>,
+    turnstile: Turnstile,
     /// The id of the last event that this client has been given any of.
     position: u64,
     filter: Filter,
@@ -171,7 +173,7 @@ impl<E: Logged> Cursor<E> {
     async fn next_chunk(&mut self) -> Option<Bytes> {
         let keep_alive_at = Instant::now() + KEEP_ALIVE;
         loop {
-            yield_now().await;
+            self.turnstile.pass().await;
             let chunk = self.take_turn();
             if !chunk.is_empty() {
                 return Some(chunk.into());

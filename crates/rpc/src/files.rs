@@ -1,4 +1,4 @@
-//! How many sockets strangers may hold, so that the disk always has files left to open.
+//! How many sockets clients and strangers may hold, so that the disk always has files left to open.
 
 use rustix::process::{Resource, getrlimit};
 
@@ -16,4 +16,9 @@ pub fn spare_files() -> usize {
 /// four between them, which is a sixth of the spare files.
 pub fn room_for_strangers() -> usize {
     (spare_files() / 24).clamp(16, 1_024)
+}
+
+/// The connections of clients, which may have half of the spare files.
+pub(crate) fn room_for_clients() -> usize {
+    (spare_files() / 2).max(64)
 }

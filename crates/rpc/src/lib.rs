@@ -4,7 +4,8 @@
 //! A node and a gateway serve their clients with the same parts: the [`server`] takes connections
 //! and checks credentials ([`auth`]), [`requests`] reads a body within bounds, the [`envelope`]
 //! splits it into calls and addresses each reply or [`error`], whose [`text`] is bounded too, and
-//! [`events`] streams a log. When clients crowd it, [`limit`] says who makes way.
+//! [`events`] streams a log. When clients crowd it, [`limit`] says who makes way,
+//! and the [`turnstile`] who goes first.
 //! The [`client`] is the other end, and [`tls`] encrypts both.
 
 mod accept_queue;
@@ -27,6 +28,7 @@ mod stalls;
 mod strangers;
 pub mod text;
 pub mod tls;
+pub mod turnstile;
 
 /// A reply's header that gives the node's clock, in microseconds since 1970.
 pub const CLOCK_HEADER: &str = "ferro-clock";

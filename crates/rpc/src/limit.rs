@@ -143,6 +143,15 @@ impl Limit {
         if self.0.ends_batches { TURN } else { (TURN / rounds as u32).max(LEAST_PATIENCE) }
     }
 
+    /// Acts as a newcomer would if all were taken.
+    pub(crate) async fn until_one_makes_way(&self) {
+        let taken = self.holders().taken;
+        match taken {
+            0 => std::future::pending().await,
+            _ => drop(self.enter(self.0.size - taken + 1, &HttpClient::new()).await),
+        }
+    }
+
     pub(crate) async fn until_empty(&self) {
         loop {
             let departure = self.0.departure.notified();

@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::accept_queue::AcceptQueue;
 use crate::auth::{Access, Authenticator, Role};
-use crate::files::room_for_strangers;
+use crate::files::{room_for_clients, room_for_strangers};
 use crate::handshakes::{self, Stream};
 use crate::limit::{CLIENT, HttpClient, Limit, Permit, may_go_on};
 use crate::roles::Denial;
@@ -92,7 +92,11 @@ pub async fn serve<C, F>(
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).title_case_headers(true);
     http.max_header_size(MAX_HEAD_BYTES);
     let limit = room_for_strangers();
-    let slots = Limit::for_connections(if cfg!(test) { 3 } else { MAX_CONNECTIONS + limit });
+    let clients = MAX_CONNECTIONS.min(room_for_clients());
+    if clients < MAX_CONNECTIONS {
+        tracing::warn!(clients, "the open-file limit caps RPC connections: raise `ulimit -n`");
+    }
+    let slots = Limit::for_connections(if cfg!(test) { 3 } else { clients + limit });
     let strangers = Strangers::new(limit);
     let accept = async {
         let mut accept_queue =
@@ -103,7 +107,7 @@ pub async fn serve<C, F>(
             }
             let Ok((stream, address)) = accept_queue.next(strangers.is_full()).await else {
                 if !strangers.evict() {
-                    sleep(ACCEPT_RETRY).await;
+                    _ = timeout(ACCEPT_RETRY, slots.until_one_makes_way()).await;
                 }
                 yield_now().await;
                 continue;

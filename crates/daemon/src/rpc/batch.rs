@@ -72,6 +72,7 @@ pub(super) async fn run(
     let body_bytes = body.len();
     let is_short = body_bytes <= INLINE_BODY_BYTES && elements.is_none();
     let decode = move || decode(&body, &head, &budget, elements);
+    backend.give_way().await;
     let (mut replies, plans) = if is_short { decode() } else { on_worker(decode).await };
     let is_lone_payment =
         matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
@@ -100,6 +101,7 @@ pub(super) async fn run(
             Plan::Task(task) => vec![task(backend.clone()).await],
         };
         let awaits_retry = is_routed && outcomes.iter().any(is_to_be_sent_again);
+        backend.give_way().await;
         replies = match are_submissions {
             true => outcomes.into_iter().fold(replies, PartialReply::with),
             false => write(&backend.turns[backend.role], replies, outcomes, are_reads).await,
@@ -127,10 +129,12 @@ async fn write(
     };
     let items =
         outcomes.iter().try_fold(0_usize, |sum, next| Some(sum.saturating_add(items_of(next)?)));
+    let is_for_index = matches!(&outcomes[..], [Ok(answer)] if matches!(answer.cost, Cost::Index));
     let write_all = move || outcomes.into_iter().fold(replies, answer);
     let errand = match items {
         Some(..=INLINE_ITEMS) => return write_all(),
         Some(_) => Errand::Writing,
+        None if is_for_index => Errand::Indexing,
         None => Errand::Searching,
     };
     let turn = turns.take(errand, 1).await;
@@ -141,7 +145,7 @@ async fn write(
 fn items_of(outcome: &Outcome) -> Option<usize> {
     match outcome.as_ref().map_or(Cost::Items(1), |answer| answer.cost) {
         Cost::Items(items) => Some(items),
-        Cost::Disk => None,
+        Cost::Disk | Cost::Index => None,
     }
 }
 
@@ -195,7 +199,7 @@ async fn read_together(
     }
     let count = reads.len();
     let _turn = backend.turn(Errand::Reading, count + body_bytes / BYTES_PER_PLACE).await;
-    let trip = backend.node.read(move |node| {
+    let trip = backend.questions[backend.role].read(move |node| {
         let (mut outcomes, mut items) = (Vec::with_capacity(count), 0);
         let has_effort_left = node.allow_effort(EFFORT_PER_TRIP);
         while items < ITEMS_PER_TRIP

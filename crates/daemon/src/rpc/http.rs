@@ -16,9 +16,11 @@ use super::member::MemberRequest;
 use super::{Backend, batch, dashboard, events, health, metrics};
 
 pub(super) fn routes(backend: Backend) -> Router {
+    // A probe has one place, and must not wait behind a crowd of readers.
+    let probe = Backend { node: backend.prompt.clone(), ..backend.clone() };
     Router::new()
         .route("/events", get(events::stream))
-        .route("/health", get(health::report))
+        .route("/health", get(health::report).with_state(probe))
         .route("/metrics", get(metrics::scrape))
         .merge(dashboard::routes())
         .with_state(backend)
@@ -34,7 +36,7 @@ pub(super) async fn call(
         Ok(head) => head,
         Err(complaint) => return (StatusCode::BAD_REQUEST, complaint).into_response(),
     };
-    let backend = Backend { role, ..backend };
+    let backend = Backend::new(backend.shared, role);
     let upload = match backend.requests.read(request, role).await {
         Ok(read) => read,
         Err(rejection) => return rejection.into_response(),

@@ -45,6 +45,7 @@ use ferro_rpc::auth::{ByRole, Role};
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
 use ferro_rpc::tls::{Certificate, CertificateFiles};
+use ferro_rpc::turnstile::Turnstile;
 use ferro_rpc::{envelope, error, server};
 use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -57,13 +58,15 @@ pub use origin::Origin;
 use self::turns::{Errand, Turn, Turns};
 use crate::config::{Config, NodeFile};
 use crate::error::StartError;
+use crate::handle::QUESTIONS;
 use crate::hosts::Hosts;
 pub use crate::storage::Reach;
 use crate::{NodeHandle, Stopped, storage};
 
 /// Threads for long requests and replies. They start when needed, and end when idle. Answers
 /// leave four of them to requests.
-const MAX_WORKERS: usize = 2 * (Errand::Writing.places() + Errand::Searching.places()) + 4;
+const MAX_WORKERS: usize =
+    2 * (Errand::Writing.places() + Errand::Searching.places() + Errand::Indexing.places()) + 4;
 
 /// The thread that serves clients. Dropping it lets the replies under way leave, and waits for it.
 pub(crate) struct Server {
@@ -76,10 +79,16 @@ pub(crate) struct Server {
 struct Backend {
     shared: Arc<Shared>,
     role: Role,
+    /// The role's way to the node. All that an outsider asks is a question, but for its submissions.
+    node: Arc<NodeHandle>,
 }
 
 struct Shared {
-    node: NodeHandle,
+    /// The rescues' own queue. No crowd may use it, unless it has few places there.
+    prompt: Arc<NodeHandle>,
+    questions: ByRole<Arc<NodeHandle>>,
+    /// Outsiders pass this before each piece of work on this thread.
+    turnstile: Turnstile,
     identity: NodeIdentity,
     file: NodeFile,
     keeps_snapshot: bool,
@@ -128,7 +137,9 @@ impl Server {
         let is_pruning = chain.keep_blocks.is_some() || chain.keep_bytes.is_some();
         let stopping = CancellationToken::new();
         let shared = Arc::new(Shared {
-            node,
+            questions: ByRole::of(QUESTIONS.map(|work| node.in_class(work).into())),
+            prompt: node.into(),
+            turnstile: Turnstile::default(),
             identity,
             keeps_snapshot: config.is_builder() || is_pruning && chain.keep_snapshot != Some(false),
             file: config.node.clone(),
@@ -149,7 +160,7 @@ impl Server {
             stopping: stopping.clone(),
         });
         // The pages, which are no calls, are all for readers.
-        let backend = Backend { shared, role: Role::ReadOnly };
+        let backend = Backend::new(shared, Role::ReadOnly);
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .max_blocking_threads(MAX_WORKERS)
@@ -193,6 +204,18 @@ impl From<Stopped> for error::RpcError {
 }
 
 impl Backend {
+    fn new(shared: Arc<Shared>, role: Role) -> Self {
+        let node = if role.is_outsider() { &shared.questions[role] } else { &shared.prompt };
+        Self { node: node.clone(), shared, role }
+    }
+
+    /// Lets all other connections go first, if this is an outsider's.
+    async fn give_way(&self) {
+        if self.role.is_outsider() {
+            self.turnstile.pass().await;
+        }
+    }
+
     async fn turn(&self, errand: Errand, count: usize) -> Turn {
         self.turns[self.role].take(errand, count).await
     }

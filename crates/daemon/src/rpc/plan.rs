@@ -90,14 +90,24 @@ impl Plan {
 
     /// Reads the node and what the daemon measures around it, ready or not.
     pub fn inspect(read: fn(&Node, Gauges) -> Outcome) -> Self {
-        Self::task(move |backend| async move { backend.node.inspect(read).await? })
+        Self::task(
+            move |backend| async move { backend.questions[backend.role].inspect(read).await? },
+        )
     }
 
     pub fn submit(call: Call, finish: impl FnOnce(Reply) -> Outcome + Send + 'static) -> Self {
         Self::Submit(call, Box::new(|reply| finish(if_ready(reply)?)))
     }
 
-    /// Any call to the node but a submission.
+    /// A call that saves nothing, and that a crowd may make.
+    pub fn question(call: Call, finish: impl FnOnce(Reply) -> Outcome + Send + 'static) -> Self {
+        Self::task(|backend| {
+            let node = backend.questions[backend.role].clone();
+            Self::call(call, finish).start(Backend { node, ..backend })
+        })
+    }
+
+    /// Any other call to the node.
     pub fn call(call: Call, finish: impl FnOnce(Reply) -> Outcome + Send + 'static) -> Self {
         Self::task(|backend| async move { finish(if_ready(backend.node.call(call).await?)?) })
     }
@@ -128,7 +138,7 @@ pub(super) async fn long_look<T: Send + 'static>(
     read: impl FnOnce(&Node) -> Result<T, RpcError> + Send + 'static,
 ) -> Result<T, RpcError> {
     let _turn = backend.long_reads[backend.role].lock().await;
-    backend.node.read(|node| unless(node.why_not_ready(), node, read)).await?
+    backend.prompt.read(|node| unless(node.why_not_ready(), node, read)).await?
 }
 
 pub(super) fn when_ready<T>(
@@ -193,6 +203,8 @@ pub(super) enum Cost {
     Items(usize),
     /// It reads the disk, for as long as whole blocks take.
     Disk,
+    /// It is for an index, which must not wait behind other readers.
+    Index,
 }
 
 impl Answer {
@@ -226,6 +238,12 @@ impl Answer {
         write: impl FnOnce(&mut Text) -> Result<Option<Insert>, RpcError> + Send + 'static,
     ) -> Outcome {
         Ok(Self { cost: Cost::Items(items), write: Box::new(write), _turn: None })
+    }
+
+    /// The same, written in the line of answers for an index.
+    pub fn for_index(self) -> Self {
+        let cost = if matches!(self.cost, Cost::Items(0)) { self.cost } else { Cost::Index };
+        Self { cost, ..self }
     }
 
     /// Keeps `turn` until it is written.

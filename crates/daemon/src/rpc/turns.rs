@@ -17,6 +17,8 @@ pub(super) enum Errand {
     Writing,
     /// The same if it reads the disk, which must hold up no other answer.
     Searching,
+    /// The same for an index, which an Electrum server needs sooner than readers of blocks would allow.
+    Indexing,
     /// A copy of the pool, until it is written.
     Listing,
     /// The same for its changes, which an index needs sooner than a crowd of listings would allow.
@@ -28,10 +30,11 @@ pub(super) enum Errand {
 }
 
 impl Errand {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 8] = [
         Self::Reading,
         Self::Writing,
         Self::Searching,
+        Self::Indexing,
         Self::Listing,
         Self::Feeding,
         Self::Template,
@@ -41,7 +44,7 @@ impl Errand {
     pub const fn places(self) -> usize {
         match self {
             Self::Reading => 1_024,
-            Self::Writing | Self::Searching | Self::Inquiry => 4,
+            Self::Writing | Self::Searching | Self::Indexing | Self::Inquiry => 4,
             Self::Listing | Self::Feeding | Self::Template => 2,
         }
     }

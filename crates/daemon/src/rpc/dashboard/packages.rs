@@ -46,7 +46,7 @@ pub(super) async fn show(
         // One at a time, so that a submission waits for at most one quote.
         let _turn = backend.long_reads[backend.role].lock().await;
         if let Reply::PackageStatus(Some(status)) =
-            backend.node.call(Call::PackageStatus(txid)).await?
+            backend.prompt.call(Call::PackageStatus(txid)).await?
         {
             packages.push(describe(txid, &package, &Status::from(&*status)));
         }

@@ -13,7 +13,7 @@ use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::feed::{BlockScripts, MAX_POOL_ENTRIES, PackedScripts, PoolChanges, PoolEntry};
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
+use crate::rpc::plan::{Answer, Outcome, Plan, long_read, storage_failed};
 use crate::rpc::turns::Errand;
 
 /// A page of a block covers about this much of it, and keeps a worker for some 20 ms.
@@ -61,7 +61,7 @@ pub(super) const METHODS: &[Method] = &[
 fn getblockscripts(args: &Args) -> Result<Plan, RpcError> {
     let (hash, page) = (args.required("blockhash")?, args.optional("page")?.unwrap_or(0u32));
     let not_active = || Code::NotFound.because("Block is not in the active chain");
-    Ok(Plan::read(move |node| {
+    let read = move |node: &Node| {
         let (chain, id) = (node.chain(), find_block(node.chain(), &hash)?);
         if !chain.is_active(id) {
             return Err(not_active());
@@ -87,7 +87,8 @@ fn getblockscripts(args: &Args) -> Result<Plan, RpcError> {
             }
             Ok(BlockScripts { header, tx_count, page_count, transactions })
         })
-    }))
+    };
+    Ok(Plan::task(async move |backend| long_read(&backend, read).await.map(Answer::for_index)))
 }
 
 fn getpoolchanges(args: &Args) -> Result<Plan, RpcError> {
@@ -205,6 +206,7 @@ fn answer(node: &Node, Since { whole, changes }: Since, found: Vec<Found>) -> Ou
             entries,
         })
     })
+    .map(Answer::for_index)
 }
 
 /// `None` if a reorganization has just taken a coin away. The caller asks again.

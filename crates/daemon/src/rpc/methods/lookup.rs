@@ -15,6 +15,10 @@ use crate::rpc::json::{Hex, Id};
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, storage_failed};
 
+/// So many bytes are an item of an answer. Once decoded, each may be an opcode or an element of a witness.
+const HEX_ITEM_BYTES: usize = 512;
+const DECODED_ITEM_BYTES: usize = 16;
+
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getrawtransaction",
@@ -62,7 +66,7 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{txid, hash, version, size, vsize, weight, locktime, vin, vout, hex}`.",
         plan: |args| {
             let tx: Tx = args.required("hexstring")?;
-            Ok(Plan::settled(Answer::later(parts_of(&tx), move || Ok(Transaction::new(&tx)))))
+            Ok(Plan::settled(Answer::later(parts_of(&tx, 1), move || Ok(Transaction::new(&tx)))))
         },
     },
     Method {
@@ -84,7 +88,7 @@ fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
             return confirmed(chain, find_block(chain, &hash)?, Search::Txid(txid), verbosity);
         }
         if let Some(tx) = node.unconfirmed_txs()(txid).map_err(|error| storage_failed(&error))? {
-            return Answer::later(parts_of(&tx), move || {
+            return Answer::later(parts_of(&tx, verbosity), move || {
                 Ok(if verbosity == 0 {
                     Found::hex(&tx)
                 } else {
@@ -100,9 +104,10 @@ fn getrawtransaction(args: &Args) -> Result<Plan, RpcError> {
     }))
 }
 
-/// The items of a transaction's answer. Its hex counts too.
-fn parts_of(tx: &Tx) -> usize {
-    tx.input_count() + tx.output_count() + tx.bytes().len() / 512
+/// The items of a transaction's answer.
+fn parts_of(tx: &Tx, verbosity: u32) -> usize {
+    let item_bytes = if verbosity == 0 { HEX_ITEM_BYTES } else { DECODED_ITEM_BYTES };
+    tx.input_count() + tx.output_count() + tx.bytes().len() / item_bytes
 }
 
 /// How to find a transaction within a block.
@@ -205,7 +210,8 @@ fn gettxout(args: &Args) -> Result<Plan, RpcError> {
         } else {
             node.chain().coin(&outpoint)
         };
-        Answer::later(1, move || {
+        let script_bytes = coin.as_ref().map_or(0, |coin| coin.script.len());
+        Answer::later(1 + script_bytes / DECODED_ITEM_BYTES, move || {
             Ok(coin.map(|coin| Unspent {
                 bestblock: tip.hash.into(),
                 confirmations: tip.height + 1 - coin.height,

@@ -80,7 +80,7 @@ async fn markcomplete(backend: Backend) -> Outcome {
 
 fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
     let member = args.member.clone();
-    Ok(Plan::call(Call::PackageStatus(args.required("txid")?), move |reply| {
+    Ok(Plan::question(Call::PackageStatus(args.required("txid")?), move |reply| {
         let lacks_leader = member.is_some_and(|member| member.may_be_stale());
         match reply {
             Reply::PackageStatus(Some(mut status)) => {

@@ -95,9 +95,10 @@ pub(super) const METHODS: &[Method] = &[
         ],
         result: "null.",
         plan: |args| {
-            Ok(Plan::call(args.in_role(Call::RememberParent(args.required("hexstring")?)), |_| {
-                Answer::of(())
-            }))
+            Ok(Plan::question(
+                args.in_role(Call::RememberParent(args.required("hexstring")?)),
+                |_| Answer::of(()),
+            ))
         },
     },
     Method {
@@ -161,7 +162,7 @@ fn sendrawtransaction(args: &Args) -> Result<Plan, RpcError> {
 fn testmempoolaccept(args: &Args) -> Result<Plan, RpcError> {
     let txs = package(args, "rawtxs")?;
     let call = args.in_role(Call::Test { txs: txs.clone(), max_feerate: fee_cap(args)? });
-    Ok(Plan::call(call, |reply| {
+    Ok(Plan::question(call, |reply| {
         let verdict = judged(reply)?;
         Answer::later(txs.len(), move || Ok(verdict::DryRun::list(&txs, &verdict)))
     })
