@@ -39,6 +39,8 @@ struct Shared {
     size: usize,
     /// Whether a batch is ended early, if nobody else can make way.
     ends_batches: bool,
+    /// How long a long poll is safe. It loses nothing by an early answer.
+    poll_turn: Duration,
     /// Held by the first of the newcomers.
     door: tokio::sync::Mutex<()>,
     /// Each newcomer holds a clone, so that they can be counted.
@@ -78,20 +80,23 @@ struct State {
     turn_end: Instant,
     /// When its turn began, or its upload last made progress.
     progress_at: Instant,
+    is_polling: bool,
 }
 
 impl Limit {
-    pub(crate) fn for_connections(count: usize) -> Self {
-        Self::new(count, true)
+    /// If there are fewer than the `backlog` that may wait to be accepted, long polls make way as much sooner.
+    pub(crate) fn for_connections(count: usize, backlog: usize) -> Self {
+        let poll_turn = TURN * count as u32 / backlog as u32;
+        Self::new(count, true, poll_turn.clamp(LEAST_PATIENCE, TURN))
     }
 
     pub(crate) fn for_bytes(bytes: usize) -> Self {
-        Self::new(bytes, false)
+        Self::new(bytes, false, TURN)
     }
 
-    fn new(size: usize, ends_batches: bool) -> Self {
+    fn new(size: usize, ends_batches: bool, poll_turn: Duration) -> Self {
         let (door, line, holders, departure) = Default::default();
-        Self(Arc::new(Shared { size, ends_batches, door, line, holders, departure }))
+        Self(Arc::new(Shared { size, ends_batches, poll_turn, door, line, holders, departure }))
     }
 
     /// Waits for `amount` of it, or for all if it is smaller. Then the turn of `client` begins.
@@ -130,6 +135,7 @@ impl Limit {
         let clients = clients.filter(|client| !client.asked_to_leave.is_cancelled());
         let patience = self.patience(line_length, all.range(first_newer..).count());
         let overdue = clients.map(|client| (*client.state(), client)).filter(|(state, _)| {
+            let patience = if state.is_polling { patience.min(self.0.poll_turn) } else { patience };
             state.turn_end.min(state.progress_at + patience) <= now
                 && (self.0.ends_batches || !state.is_being_served)
         });
@@ -185,7 +191,7 @@ impl Drop for Permit {
 impl State {
     fn new_turn() -> Self {
         let now = Instant::now();
-        Self { is_being_served: false, turn_end: now + TURN, progress_at: now }
+        Self { is_being_served: false, turn_end: now + TURN, progress_at: now, is_polling: false }
     }
 }
 
@@ -245,7 +251,11 @@ impl HttpClient {
 
 /// The wait of a long poll. It is `None` once `patience` is over, or the client must make way.
 pub async fn long_poll<T>(patience: Duration, news: impl Future<Output = T>) -> Option<T> {
-    HttpClient::current().wait_for(timeout(patience, news)).await?.ok()
+    let client = HttpClient::current();
+    client.state().is_polling = true;
+    let outcome = client.wait_for(timeout(patience, news)).await;
+    client.state().is_polling = false;
+    outcome?.ok()
 }
 
 /// An error if the client must make way, so that the rest of its batch is not run.
@@ -253,5 +263,38 @@ pub fn may_go_on() -> Result<(), RpcError> {
     match CLIENT.try_with(|client| client.asked_to_leave.is_cancelled()) {
         Ok(true) => Err(Code::Misc.because("Not run: other clients are waiting; send it again")),
         _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+
+    async fn admit_poll(limit: &Limit) {
+        let client = HttpClient::new();
+        let permit = limit.enter(1, &client).await;
+        let poll = async move { (long_poll(TURN * 1_000, pending::<()>()).await, permit).0 };
+        tokio::spawn(CLIENT.scope(client, poll));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_of_long_polls_passes_as_quickly_if_there_are_few_connections() {
+        let (limit, start) = (Limit::for_connections(40, 400), Instant::now());
+        for _ in 0..400 {
+            admit_poll(&limit).await;
+        }
+        assert!(start.elapsed() <= 2 * TURN);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_client_makes_way_if_files_run_out_before_places_do() {
+        let limit = Limit::for_connections(400, 400);
+        for _ in 0..10 {
+            admit_poll(&limit).await;
+        }
+        timeout(2 * TURN, limit.until_one_makes_way()).await.unwrap();
+        assert_eq!(limit.holders().taken, 9);
     }
 }

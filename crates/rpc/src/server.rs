@@ -96,7 +96,11 @@ pub async fn serve<C, F>(
     if clients < MAX_CONNECTIONS {
         tracing::warn!(clients, "the open-file limit caps RPC connections: raise `ulimit -n`");
     }
-    let slots = Limit::for_connections(if cfg!(test) { 3 } else { clients + limit });
+    let slots = if cfg!(test) {
+        Limit::for_connections(3, 3)
+    } else {
+        Limit::for_connections(clients + limit, MAX_CONNECTIONS)
+    };
     let strangers = Strangers::new(limit);
     let accept = async {
         let mut accept_queue =
