@@ -76,7 +76,7 @@ def rescue_is_quick_beside_statuses(role):
 
 
 @case
-def statuses_do_not_hold_up_a_rescue():
+def readers_statuses_do_not_hold_up_a_rescue():
     rescue_is_quick_beside_statuses("read-only")
 
 
@@ -219,7 +219,7 @@ def unread_errors_about_long_names_take_bounded_memory():
 def long_ids_take_bounded_memory_at_a_gateway():
     with Network(nodes=4, group=3) as (_, *nodes), Gateway(nodes, copies=2) as gateway, ExitStack() as links:
         healthy(gateway)
-        unread_replies_take_bounded_memory(gateway.process, lambda text: links.enter_context(send(gateway, text.encode(), Ferro_Role="stranger")),
+        unread_replies_take_bounded_memory(gateway.process, lambda text: links.enter_context(send(gateway, json.loads(text), Ferro_Role="stranger")),
                                            '{"method": "uptime", "id": "LONG"}')
 
 

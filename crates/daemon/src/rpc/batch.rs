@@ -301,12 +301,13 @@ mod tests {
             answer(Answer::from_disk(move || Ok(disk.read().is_ok())))
         });
         runtime.block_on(async {
-            let template =
-                timeout(Duration::from_secs(60), answer(Answer::later(usize::MAX, || Ok(()))));
+            let template = Answer::later(usize::MAX, || Ok(()));
+            let page = Answer::from_disk(|| Ok(())).map(Answer::for_index);
+            let others = timeout(Duration::from_secs(60), join_all([template, page].map(answer)));
             tokio::select! {
                 biased;
                 _ = join_all(searches) => unreachable!("the disk hangs"),
-                template = template => assert!(template.is_ok()),
+                others = others => assert!(others.is_ok()),
             }
         });
     }

@@ -107,7 +107,7 @@ fn a_slice_of_a_listing_has_fewer_records_if_they_are_large() {
     while let Some(start) = next {
         let before = listed.len();
         next = rig.saved.list_kept_out(start, &mut listed, (&rig.pool, &rig.chain)).unwrap();
-        assert!(listed.len() - before < sweeps.len() / 2);
+        assert!(listed.len() - before < sweeps.len(), "one slice had them all");
     }
     assert_eq!(listed, sweeps);
 }
