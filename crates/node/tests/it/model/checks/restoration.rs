@@ -114,8 +114,15 @@ impl History {
         rung: &Rung,
         whole: &Refusal,
     ) -> Result<(), Violation> {
-        let family =
-            |tx: &Tx| self.catalog.unconfirmed_family(std::slice::from_ref(tx), &self.ledger);
+        // The catalog has the heaviest witnesses, and the node keeps a lighter one that it was given.
+        let as_saved = |tx: Tx| {
+            let light = self.catalog.with_light_witness(&tx);
+            if rung.members.contains(&light) { light } else { tx }
+        };
+        let family = |tx: &Tx| {
+            let txs = self.catalog.unconfirmed_family(std::slice::from_ref(tx), &self.ledger);
+            Vec::from_iter(txs.into_iter().map(as_saved))
+        };
         let feerate = |txs: &[Tx]| {
             let out = txs.iter().filter(|tx| !self.node().pool().contains(&tx.txid()));
             let fee_sat: u64 = out.clone().map(|tx| self.catalog.fee_sat(tx)).sum();
