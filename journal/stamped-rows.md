@@ -29,4 +29,4 @@ These were rejected by reasoning. None was built or measured.
 
 - A repeat is a write, and a removal writes a row. A watch takes 8 bytes more on disk, and an armed record 12.
 - A member of 5c6418f6 cannot apply the new entries. It keeps them in its log, and applies them once it is upgraded.
-- Later calls follow a row's stamp only if that is less than ten minutes ahead of the clock. Beyond that a bump may fail to end an armed record, which then stays `armed` and fires as its rival.
+- At first, later calls followed a row's stamp only if that was less than ten minutes ahead of the clock. That was [a bug](bugs/fast-clock-keeps-an-armed-ladder-from-its-bump.md).

@@ -145,6 +145,12 @@ impl Saved {
             call.sequence.is_free = true;
             for (txid, premise) in txids {
                 call.sequence.premise = premise.map(Box::new);
+                call.sequence.least_stamp = match call.is_of_channel {
+                    true => watcher.stamp_after_all(),
+                    false => {
+                        watcher.stamp_for(&Request::Abandon(txid), &reconciler.records.store, cx)
+                    }
+                };
                 calls.handle_request(
                     id,
                     Request::Abandon(txid),

@@ -217,6 +217,13 @@ impl Saved {
         if let Request::Import(import) = &mut request {
             self.predate(import, cx.clock);
         }
+        let least_stamp = match sequence.submitter {
+            Submitter::Wallet => {
+                self.watcher.stamp_for(&request, &self.reconciler.records.store, cx)
+            }
+            Submitter::Stranger => Timestamp::default(),
+        };
+        let sequence = Sequence { least_stamp, ..sequence };
         match request {
             Request::Abandon(txid) if self.may_be_armed(txid) => self.disarm(id, txid, sequence),
             _ => self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx),

@@ -92,7 +92,10 @@ pub(super) fn margin_sat(
     (earlier, rung): (&Record, usize),
     value_sat: impl Fn(&OutPoint) -> Option<u64>,
 ) -> Option<i128> {
-    if !later.is_of_a_call() || later.submitter != earlier.submitter || !later.may_follow(earlier) {
+    if !was_judged_after(later, earlier)
+        || later.submitter != earlier.submitter
+        || !later.may_follow(earlier)
+    {
         return None;
     }
     let new = new_members(later, earlier);
@@ -122,6 +125,15 @@ pub(super) fn margin_sat(
     };
     coins.iter().all(is_covered).then_some(())?;
     Some(fee_sat(&new, &coins, &old_coins)? - fee_sat(&old, &old_coins, &coins)?)
+}
+
+/// Whether a pool may have judged `later` while `earlier` was saved. An arming that repeats a submission raises
+/// its stamp, but ends nothing that came in between.
+fn was_judged_after(later: &Record, earlier: &Record) -> bool {
+    later.is_of_a_call()
+        && (later.fuse.is_none()
+            || earlier.timestamp < later.first_called_at()
+            || earlier.fuse.iter().any(|fuse| later.may_end_armed(earlier, &fuse.awaited)))
 }
 
 /// Coins under which to look for the records that `later` supersedes: each such record spends at

@@ -29,9 +29,6 @@ use crate::reconciler::Reconciler;
 use crate::record::{Fired, Record, RecordKind, Terms, Timestamp};
 use crate::records::Records;
 
-/// A stamp that is this far ahead, ten minutes, comes from a clock that disagrees with ours.
-const MAX_SKEW_US: u64 = 600_000_000;
-
 /// How an armed record stands to the ordinary ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Standing {
@@ -62,14 +59,6 @@ impl Calls {
     /// The next in the one order of all calls.
     pub(crate) fn timestamp(&mut self, clock: Clock) -> Timestamp {
         self.sequencer.timestamp(clock)
-    }
-
-    /// Has the next calls follow a row that a clock has stamped which was a little ahead of this one.
-    pub(crate) fn follow(&mut self, Timestamp(row_us): Timestamp, clock: Clock) {
-        let unix_ms = row_us / 1_000;
-        if (1..MAX_SKEW_US / 1_000).contains(&unix_ms.saturating_sub(clock.unix_ms)) {
-            self.timestamp(Clock { unix_ms: unix_ms + 1, ..clock });
-        }
     }
 }
 

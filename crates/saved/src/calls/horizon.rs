@@ -100,9 +100,10 @@ impl Sequencer {
         &mut self,
         routing: Option<Routing>,
         batch: Option<BatchId>,
+        least: Timestamp,
         clock: Clock,
     ) -> Position {
-        Position { routing, batch, premise: None, timestamp: self.timestamp(clock) }
+        Position { routing, batch, premise: None, timestamp: self.timestamp(clock).max(least) }
     }
 
     pub fn timestamp(&mut self, clock: Clock) -> Timestamp {

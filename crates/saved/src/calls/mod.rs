@@ -132,7 +132,7 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { batch, routing, submitter, is_free, premise }: Sequence,
+        Sequence { batch, routing, submitter, is_free, premise, least_stamp }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
@@ -141,7 +141,7 @@ impl Calls {
         }
         let paired = self.pairing(submitter).pair(id, request.clone(), cx.chain, cx.clock.now);
         let mut footprint = self.footprint(&paired.request);
-        let mut position = self.sequencer.position(routing, batch, cx.clock);
+        let mut position = self.sequencer.position(routing, batch, least_stamp, cx.clock);
         position.premise = premise.map(|premise| *premise);
         if position.is_parked() && cx.log.is_some() {
             // Its first try may be stuck in the log, and it must not wait for that.

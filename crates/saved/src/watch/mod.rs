@@ -23,6 +23,7 @@ mod draft;
 mod entry;
 mod export;
 mod listing;
+mod order;
 mod request;
 mod row;
 mod salvage;
@@ -421,7 +422,6 @@ impl Watcher {
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
-        calls.follow(self.table.highest_stamp, cx.clock);
         if cx.is_ready {
             self.unapplied.run_slice(calls, reconciler, cx);
             let parts =

@@ -6,6 +6,7 @@ mod forks;
 mod losses;
 mod orders;
 mod repeats;
+mod stamps;
 
 use super::calls::lone;
 use super::copies::rig;
