@@ -245,7 +245,12 @@ impl Armings {
     pub fn follow(&mut self, catalog: &Catalog, ledger: &Ledger, keep_blocks: u32) {
         for row in &mut self.rows {
             row.record.judge(catalog, ledger);
-            row.record.was_buried |= row.record.is_buried(ledger.height(), keep_blocks);
+            let is_deep = |height: u32| height + keep_blocks <= ledger.height();
+            let is_closed = ledger.spend_height(&row.funding()).is_some_and(is_deep)
+                && outside_parents(&row.record.rungs[0].members)
+                    .any(|it| ledger.confirmed_height(&it).is_none());
+            row.record.was_buried |=
+                is_closed || row.record.is_buried(ledger.height(), keep_blocks);
         }
     }
 

@@ -53,6 +53,10 @@ impl Ledger {
         self.spends.contains_key(coin)
     }
 
+    pub fn spend_height(&self, coin: &OutPoint) -> Option<u32> {
+        self.spends.get(coin).map(|(_, height)| *height)
+    }
+
     /// The height of the first block that holds a conflict of `tx`.
     pub fn conflict_height(&self, tx: &Tx) -> Option<u32> {
         let spends = tx.outpoints().filter_map(|coin| self.spends.get(&coin));
