@@ -26,3 +26,11 @@
 | Wall, s | 131, 133, 130 | 136, 130, 133 |
 | Host CPU, s | 2150, 2109, 2030 | 2070, 2055, 2120 |
 | Wait for the host's CPUs, s | 86, 12, 21 | 41, 50, 22 |
+
+`ferro bench-saved --packages 120000 --seconds 10` ran in the same way.
+
+| Runs 1, 2, 3 | 5c6418f6 | db634a6a |
+|---|---|---|
+| CPU for a save, µs | 318, 299, 256 | 351, 310, 313 |
+| p99, ms | 3.5, 3.0, 2.8 | 3.1, 2.9, 2.7 |
+| In batches, thousands a second | 29.7, 35.3, 42.4 | 29.2, 33.5, 34.5 |
