@@ -18,7 +18,7 @@ pass had the bumps of the pass before.
 Notes are read from the frozen disk, and not from memory. A backup is thus what a restart at that moment would have found.
 
 Records that have ended are left out. They were there so that a restore could end stale copies, and they were the cause of the second pass, of the marks,
-and of sorting in the restore. Abandonments stay. A restore skips the ended records of an older backup.
+and of sorting in the restore. Abandonments stay. A restore skips the ended records of an older backup. [Some have since come back](bugs/later-backup-leaves-a-superseded-payment-live.md).
 
 ## Whose backup it is
 

@@ -3,6 +3,7 @@
 //! Taking a snapshot copies the catalog's entries and the store's index, and no record. The store never
 //! overwrites a record in place, so any thread can then read them all while the node goes on.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -15,8 +16,8 @@ use super::shared::SharedView;
 use super::watch::{WatchExport, WatchSnapshot};
 use crate::StorageError;
 
-/// Every record that had not ended at one moment, and the abandonments. It also has the ended records that were
-/// armed, since an old disk or backup would fire those again.
+/// Every record that had not ended at one moment, and the abandonments. It also has the ended records that
+/// nothing else in it is sure to end, since an old disk or backup may have those live.
 #[derive(Debug)]
 pub struct Snapshot {
     entries: Vec<Entry>,
@@ -31,7 +32,7 @@ impl Snapshot {
     pub(super) fn of(records: &Records, watches: WatchSnapshot) -> Self {
         let entries = records.catalog.range(0..usize::MAX).map(|(_, entry)| *entry);
         Self {
-            entries: entries.filter(|entry| !entry.is_idle() || entry.was_armed).collect(),
+            entries: entries.filter(|entry| !entry.is_abandoned || entry.was_armed).collect(),
             unwritten: records.store.all_unwritten().clone(),
             disk: records.store.reader().frozen(),
             shared: records.shared.view(),
@@ -44,6 +45,7 @@ impl Snapshot {
     ///
     /// But remainders follow the conflicted records, by which alone a node can tell that they were abandoned.
     pub fn sort(&mut self) {
+        self.drop_outbid();
         self.entries.sort_by_cached_key(|entry| {
             let is_confirmed = entry.is_wanted() && !entry.is_open() && !entry.is_conflicted();
             (
@@ -54,6 +56,25 @@ impl Snapshot {
             )
         });
         self.watches.sort();
+    }
+
+    /// Most superseded records have a later one that pays more for the same coins, and so stands for them.
+    fn drop_outbid(&mut self) {
+        let family = |entry: &Entry| (entry.submitter, entry.coins);
+        self.entries.sort_unstable_by_key(|entry| (family(entry), Reverse(entry.timestamp)));
+        let mut later: Option<Entry> = None;
+        self.entries.retain(|entry| {
+            let is_outbid = later.is_some_and(|later| {
+                family(&later) == family(entry)
+                    && later.bid.outdoes(entry.bid)
+                    && !entry.bid.outdoes(later.bid)
+            });
+            let is_kept = !entry.is_superseded || entry.was_armed || !is_outbid;
+            if is_kept && !entry.is_remainder && !entry.was_armed {
+                later = Some(*entry);
+            }
+            is_kept
+        });
     }
 
     /// How many records there are.

@@ -10,6 +10,7 @@ from storage_cases import again, arm, channel, done, gateway_for, is_healthy, pa
 from ferro import Tx, coin
 
 harness.CASES.clear()  # those of storage_cases
+PAYMENT, BUMP = Tx([coin(1)], 5_000), Tx([coin(1)], 20_000)
 
 
 def restart(nodes, ahead_s, lost=None):
@@ -173,6 +174,29 @@ def group_on_old_disks_takes_all_of_its_later_backup():
     for count, check in (1, need), (3, promise):
         before, after, said = before_and_after_the_restore(count)
         check(before == after, f"the backup had {before}. After {said!r} there is {after}")
+
+
+def after_restore(end_bump):
+    with Net(relays=1) as (builder, relay):
+        pair(builder, relay)
+        relay.accept(PAYMENT)
+        relay.back_up()
+        relay.again().reaches(1).accept(BUMP)
+        end_bump(relay)
+        need(state(relay, PAYMENT) == -5, "it was not superseded")
+        done(packages(relay, "backup", relay.dir / "later"))
+        relay.roll_back()
+        done(packages(relay.again().reaches(1), "restore", relay.dir / "later"))
+        relay.stop(), builder.stop()  # which empties the pools
+        builder.again(), relay.again().reaches(1)
+        return happens(lambda: builder.holds(PAYMENT), 2), state(relay, PAYMENT)
+
+
+@case
+def later_backup_ends_a_payment_whose_bump_has_ended():
+    need(after_restore(lambda _: None) == (False, -5), "the control, a live bump, failed")
+    seen = after_restore(lambda node: node.abandonpackage(BUMP.txid))
+    promise(seen == (False, -5), f"whether the builder holds the superseded payment, and its state: {seen}")
 
 
 if __name__ == "__main__":

@@ -162,3 +162,24 @@ fn a_restored_bump_ends_a_second_firing_although_it_leaves_out_the_fee_coin() {
         }
     }
 }
+
+#[test]
+fn a_later_backup_ends_what_a_bump_had_although_that_has_ended_too() {
+    let payment =
+        |coins: &[u32], fee_sat| spend(&Vec::from_iter(coins.iter().map(|it| coin(*it))), fee_sat);
+    let [first, bump] = [1_000, 30_000].map(|fee_sat| payment(&[1, 2], fee_sat).build());
+    for saving in [lone(&first), submitted(ladder(|fee_sat| payment(&[1, 2], fee_sat), 0), 500)] {
+        for [mut home, mut old] in twins(|rig| _ = rig.answer(saving.clone())) {
+            for fee_sat in [28_000, 29_000, 30_000] {
+                home.answer(lone(&payment(&[1, 2], fee_sat).build()));
+            }
+            assert_eq!(home.backup().len(), 1);
+            home.answer(Request::Abandon(bump.txid()));
+            let mut new = Rig { now: home.now, ..rig() };
+            new.restore(&[home.backup(), old.backup()].concat());
+            old.now = home.now;
+            old.restore(&home.backup());
+            assert_eq!([&mut old, &mut new].map(|rig| rig.lasting_state(&first)), [None; 2]);
+        }
+    }
+}
