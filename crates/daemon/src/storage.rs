@@ -17,6 +17,7 @@ use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
 use ferro_wire::Contact;
 use rustix::process::geteuid;
 
+use self::format::Format;
 pub(crate) use self::identity::Identity;
 pub use self::runs::Reach;
 use crate::handle::Request;
@@ -32,6 +33,7 @@ const NEW_NETWORK_FILE: &str = "chain/new-network";
 pub(crate) struct Storage {
     saved: SavedStore,
     identity: Arc<Identity>,
+    format: Arc<Format>,
     dir: Arc<DataDir>,
 }
 
@@ -73,7 +75,7 @@ impl Storage {
         let dir = Arc::new(DataDir::lock(path)?);
         // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
         std::mem::forget(dir.clone());
-        format::check(&dir)?;
+        let format = Arc::new(Format::check(&dir)?);
         let identity = Arc::new(Identity::load(dir.clone())?);
         let saved = open_saved(path, &identity, node)?;
         let records = Arc::new(Records {
@@ -89,7 +91,7 @@ impl Storage {
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
         let is_new_network = dir.recall(NEW_NETWORK_FILE).is_some();
         Ok((
-            Self { saved, identity, dir },
+            Self { saved, identity, format, dir },
             Disk {
                 chain,
                 saved: records,
@@ -135,7 +137,9 @@ impl Storage {
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
         let (identity, reader) = (self.identity.clone(), self.saved.reader());
+        let format = self.format.clone();
         let done = move |result: Result<(), SavedError>| {
+            _ = format.raise();
             identity.advance(reader.position());
             node.request(Request::Input(Input::Written(write.id, result.map_err(storage_error))));
         };
@@ -180,7 +184,7 @@ pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
         return Err(StartError::OtherUser(file, owner));
     }
     let dir = Arc::new(DataDir::lock(path)?);
-    format::check(&dir)?;
+    Format::check(&dir)?;
     let identity = Identity::load(dir)?;
     Ok(SavedStore::salvage(&saved, &[SALVAGE_MARK], || identity.mark(Loss::Damaged))?)
 }

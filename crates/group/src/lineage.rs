@@ -25,21 +25,26 @@ pub(crate) struct Lineage {
     term: u64,
     /// The last entry that has been noted.
     index: u64,
+    /// No later entry has noted a restore from beyond its own index.
+    restored_at: u64,
 }
 
 impl Lineage {
     /// That of a log from before runs had names, whose entries up to `index` are dropped.
     pub fn unnamed(index: u64) -> Self {
-        Self { runs: vec![(UNNAMED, index)], term: 0, index }
+        Self { runs: vec![(UNNAMED, index)], index, ..Self::default() }
     }
 
     pub fn after_snapshot(index: u64) -> Self {
-        Self { runs: vec![FORGOTTEN, (UNNAMED, index)], term: 0, index }
+        Self { runs: vec![FORGOTTEN, (UNNAMED, index)], index, ..Self::default() }
     }
 
-    /// What a state includes that has `applied` this much.
+    /// What a state includes that has `applied` this much. A restore takes few entries, so a run that it has
+    /// brought may reach beyond the log.
     pub fn at(&self, applied: u64) -> Vec<(u64, u64)> {
-        self.runs.iter().map(|&(run, index)| (run, index.min(applied))).collect()
+        let is_restored = |index| index > self.index && applied >= self.restored_at;
+        let reach = |index: u64| if is_restored(index) { index } else { index.min(applied) };
+        self.runs.iter().map(|&(run, index)| (run, reach(index))).collect()
     }
 
     /// The context of an entry by which `run` goes on from these runs, and from those that were `restored`.
@@ -82,12 +87,16 @@ impl Lineage {
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        Ok(Self { term: reader.varint()?, index: reader.varint()?, runs: read_runs(reader)? })
+        let (term, index) = (reader.varint()?, reader.varint()?);
+        Ok(Self { term, index, restored_at: index, runs: read_runs(reader)? })
     }
 
     fn include(&mut self, run: u64, index: u64) {
         let known =
             self.runs.iter().rposition(|known| known.0 == run).map(|at| self.runs.remove(at));
+        if index > known.map_or(0, |known| known.1).max(self.index) {
+            self.restored_at = self.index;
+        }
         self.runs.push((run, known.map_or(index, |known| known.1.max(index))));
         self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS));
     }

@@ -15,6 +15,7 @@ from itertools import count, permutations, product
 
 from changes import FORGOTTEN_AT_A_RESTART, MARK, NEEDS_A_GROUP, ONLY_READS, Refused, all_changes
 from disk_cases import Disk
+from fork_cases import with_clock
 from harness import CASES, Net, RpcError, Tx, case, coin, happens, need, promise, run_cases
 from storage_cases import done, flip, packages, start_with
 
@@ -220,6 +221,29 @@ def every_change_outlasts_each_restore_in_any_order():
                         promise(result.returncode == 0, f"{when}: {result.stderr[-200:]}")
                     trial.check(saved, when)
                 trial.cut_power(), trial.check(saved, f"{when}, and a kill")
+
+
+@case
+def every_change_outlasts_a_restore_from_either_side_of_a_fork():
+    """A fast clock makes half the changes, and repeats what the others undo. Those are then made on the old disk."""
+    with new_trial() as trial:
+        node, saved = trial.node, [it for it in trial.changes if it.is_saved]
+        for half in range(2):
+            file, later = node.dir / f"backup-{half}.jsonl", saved[half::2]
+            node.roll_back()
+            start_with(node, with_clock(60)).first_answer(30)
+            for change in saved:
+                if change not in later:
+                    change.make(node)
+                elif change.what not in ("a coin", "a conflicted record"):  # whose blocks cannot be made again
+                    change.before(node)
+            done(packages(node, "backup", file))
+            node.roll_back(), trial.start()
+            for change in later:
+                change.make(node)
+            done(packages(node, "restore", file))
+            trial.check(saved, f"after half {half} came after the fork")
+            trial.cut_power(), trial.check(saved, f"after half {half} came after the fork, and a kill")
 
 
 @case

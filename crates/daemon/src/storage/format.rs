@@ -1,6 +1,10 @@
 //! The version of the data directory as a whole. Without it, a later release's files would pass for damaged
 //! or empty ones, and be written over.
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use ferro_store::DataDir;
 
 use crate::StartError;
@@ -10,18 +14,38 @@ const FILE: &str = "format";
 const FORMAT: &[u8] = b"ferro data 2\n";
 const EARLIER: &[u8] = b"ferro data 1\n";
 
-/// Refuses a directory of a later format, before anything in it is changed. One with no intact file is taken
-/// for that of an earlier release.
-pub(super) fn check(dir: &DataDir) -> Result<(), StartError> {
-    match dir.recall(FILE) {
-        Some(format) if format == FORMAT => {}
-        Some(format) if format != EARLIER => {
-            let format = String::from_utf8_lossy(&format).trim().to_owned();
-            return Err(StartError::LaterFormat(dir.path().into(), format));
+/// The file, which a full disk may refuse at the start.
+pub(super) struct Format {
+    dir: Arc<DataDir>,
+    is_written: AtomicBool,
+}
+
+impl Format {
+    /// Refuses a directory of a later format, before anything in it is changed. One with no intact file is taken
+    /// for that of an earlier release.
+    pub(super) fn check(dir: &Arc<DataDir>) -> Result<Self, StartError> {
+        let found = dir.recall(FILE).unwrap_or_else(|| EARLIER.to_vec());
+        if found != FORMAT && found != EARLIER {
+            let found = String::from_utf8_lossy(&found).trim().to_owned();
+            return Err(StartError::LaterFormat(dir.path().into(), found));
         }
-        _ => dir.remember(FILE, FORMAT).unwrap_or_else(|error| {
+        let format = Self { dir: dir.clone(), is_written: (found == FORMAT).into() };
+        if let Err(error) = format.raise() {
             tracing::warn!(%error, "cannot note the format of the data directory");
-        }),
+        }
+        Ok(format)
     }
-    Ok(())
+
+    /// Writes today's format, unless the file has it.
+    pub(super) fn raise(&self) -> io::Result<()> {
+        if !self.is_written.load(Relaxed) {
+            // A full disk still takes a bump, and a change in place.
+            self.dir.remember(FILE, FORMAT).or_else(|_| {
+                let note = self.dir.open_note(FILE)?;
+                note.write(FORMAT).and_then(|()| note.sync())
+            })?;
+            self.is_written.store(true, Relaxed);
+        }
+        Ok(())
+    }
 }

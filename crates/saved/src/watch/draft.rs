@@ -12,15 +12,15 @@ use super::request::{MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
 use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Stamped};
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, read};
-use crate::catalog::Catalog;
 use crate::context::Context;
-use crate::disk::Store;
 use crate::records::Records;
 use crate::{Ending, ImportOutcome, Reply, SavedSettings, StorageError, Timestamp};
 
 /// About 2 ms of the main loop at each member. An armed record counts as its size in such rows.
 const ROWS_PER_ENTRY: u64 = 2_048;
 const ROW_BYTES: u64 = 128;
+/// Nobody copies a disk, uses it and puts the copy back in less time.
+const QUICKEST_ROLLBACK_MS: u64 = 1_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Quota {
@@ -35,8 +35,7 @@ pub(super) struct PendingEntry<'a> {
     pub entry: Entry,
     table: &'a Table,
     removals: &'a Removals,
-    store: &'a Store,
-    catalog: &'a Catalog,
+    records: &'a Records,
     chain: &'a dyn ChainView,
     /// The least stamp of its calls.
     now: Timestamp,
@@ -69,6 +68,19 @@ impl Quota {
     pub fn room_beside(self, watched: usize) -> usize {
         (self.watched as usize).saturating_sub(watched)
     }
+
+    /// Some node has accepted a copy already, and its firings and repeats may have taken it over the same quota.
+    fn for_source(self, source: Source) -> Self {
+        let Self { watched, armed_bytes, .. } = self;
+        match source {
+            Source::Copy => Self {
+                watched: watched.saturating_add(watched / 4),
+                armed_bytes: armed_bytes.saturating_add(armed_bytes / 4),
+                fired_bytes: 0,
+            },
+            Source::Call | Source::Node => self,
+        }
+    }
 }
 
 impl<'a> PendingEntry<'a> {
@@ -78,15 +90,17 @@ impl<'a> PendingEntry<'a> {
         (now, fresh_id): (Timestamp, u64),
         cx: &'a Context<'_>,
     ) -> Self {
-        let id = if table.head.id == 0 { fresh_id } else { table.head.id };
+        // An old disk may have used those before, and a cursor from then would cover the new rows.
+        let are_serials_ahead =
+            table.head.last_serial / SERIALS_PER_MS > cx.clock.unix_ms + QUICKEST_ROLLBACK_MS;
+        let id = if table.head.id == 0 || are_serials_ahead { fresh_id } else { table.head.id };
         let last_serial = table.head.last_serial.max(cx.clock.unix_ms * SERIALS_PER_MS);
         let judged_at = records.highest_index();
         Self {
             entry: Entry { head: Head { id, last_serial }, judged_at, ..Entry::default() },
             table,
             removals,
-            store: &records.store,
-            catalog: &records.catalog,
+            records,
             now,
             clock: cx.clock,
             chain: cx.chain,
@@ -114,7 +128,9 @@ impl<'a> PendingEntry<'a> {
         after: Option<u64>,
         quota: Option<Quota>,
     ) -> Result<(), Box<Reply>> {
-        if let Some(limit) = quota.and_then(|quota| self.exceeded_by(change, quota)) {
+        if let Some(limit) =
+            quota.and_then(|quota| self.exceeded_by(change, quota.for_source(change.source)))
+        {
             return Err(Reply::Watching(Err(limit)).into());
         }
         self.class = Some((change.source, change.is_removal()));
@@ -185,13 +201,16 @@ impl<'a> PendingEntry<'a> {
             return Ok(true);
         }
         let (copy, mut tombstones) =
-            (self.copy_of(&item)?, self.table.tombstones_of(&item, self.store)?);
+            (self.copy_of(&item)?, self.table.tombstones_of(&item, &self.records.store)?);
         tombstones.retain(|(slot, _)| !self.table.is_own(*slot));
         // A copy without a stamp is from a release before the one that has written these rows.
         let is_copy = change.source == Source::Copy;
         let fork = change.fork.index_for(stamp.unwrap_or_default(), self.clock);
         let outranks = |row: &Row, stamp| Some(row.stamp) >= stamp || row.call_index() > fork;
-        if is_copy && tombstones.iter().any(|(_, row)| outranks(row, stamp)) {
+        if is_copy
+            && (tombstones.iter().any(|(_, row)| outranks(row, stamp))
+                || stamp.is_none() && self.has_fired(&item)?)
+        {
             if change.outcome == ImportOutcome::Known {
                 change.outcome = ImportOutcome::Superseded;
             }
@@ -231,11 +250,30 @@ impl<'a> PendingEntry<'a> {
         Ok(true)
     }
 
+    /// Whether a row from an earlier release's backup has fired since. If that release has fired it, and a parent is
+    /// still unconfirmed, it may have been armed again before the backup.
+    fn has_fired(&self, item: &Item) -> Result<bool, StorageError> {
+        let Some(armed) = item.armed() else { return Ok(false) };
+        let is_confirmed = |txid| self.chain.confirmed_height(txid).is_some();
+        let last = *armed.txids.last().expect("an import is checked");
+        for found in self.records.named(last, |entry| entry.was_armed) {
+            let (_, fired) = found?;
+            let is_new = fired.fuse.as_ref().is_some_and(|fuse| !fuse.awaited.is_empty());
+            if BTreeSet::from_iter(fired.names())
+                == BTreeSet::from_iter(armed.txids.iter().copied())
+                && (is_new || armed.awaited.iter().all(is_confirmed))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// An arming comes after every record that shares a txid or a coin with it.
     fn stamp_from(&self, earliest: Timestamp, item: &Item) -> Timestamp {
-        let armed = item.armed().filter(|_| self.catalog.highest_timestamp() >= earliest);
+        let armed = item.armed().filter(|_| self.records.catalog.highest_timestamp() >= earliest);
         let fired = armed.and_then(|armed| Some(armed.fired(armed.open().ok()?, earliest, 0)));
-        fired.map_or(earliest, |fired| fired.stamp_above_kin(self.catalog))
+        fired.map_or(earliest, |fired| fired.stamp_above_kin(&self.records.catalog))
     }
 
     /// Returns the row's slot and serial. A watch keeps its serial, by which cursors and findings know it.
@@ -278,7 +316,7 @@ impl<'a> PendingEntry<'a> {
                 let row = slot.map(|slot| self.row_in(slot)).transpose()?.flatten();
                 (Vec::from_iter(slot.zip(row)), slot.map(|slot| Slot(slot.0 + 1)))
             }
-            _ => (self.table.find(removal.subject(), |_| true, self.store)?, None),
+            _ => (self.table.find(removal.subject(), |_| true, &self.records.store)?, None),
         };
         rows.retain(|(slot, row)| {
             let is_below = stamp.is_none_or(|stamp| row.stamp <= stamp);
@@ -291,8 +329,8 @@ impl<'a> PendingEntry<'a> {
         // sends nothing. A group must have it, for its other members' disks.
         let saves_room = matches!(removal, Removal::Watch(_))
             && !rows.is_empty()
-            && !self.catalog.is_of_member()
-            && self.store.reader().is_full();
+            && !self.records.catalog.is_of_member()
+            && self.records.store.reader().is_full();
         for (slot, row) in rows {
             if after.is_some_and(|after| after <= row.judged_at) {
                 return Ok(false);
@@ -330,11 +368,11 @@ impl<'a> PendingEntry<'a> {
     /// A member's own rows are not the log's to change.
     fn row_in(&self, slot: Slot) -> Result<Option<Row>, StorageError> {
         let is_logged = self.table.slots.contains(slot) && !self.table.is_own(slot);
-        if is_logged { read(Key::Row(slot), self.store) } else { Ok(None) }
+        if is_logged { read(Key::Row(slot), &self.records.store) } else { Ok(None) }
     }
 
     fn copy_of(&self, item: &Item) -> Result<Option<(Slot, Row)>, StorageError> {
-        let mut copies = self.table.copies_of(item, self.store)?.into_iter();
+        let mut copies = self.table.copies_of(item, &self.records.store)?.into_iter();
         Ok(copies.find(|(slot, _)| !self.table.is_own(*slot)))
     }
 }

@@ -167,7 +167,8 @@ impl SpendCursor {
             (self.heard.block, self.paging) =
                 (BlockId::at(height.min(self.heard.block.height), chain), None);
         }
-        if self.table_id != table.head.id {
+        // One that is beyond the table may be from calls that an old disk has lost.
+        if self.table_id != table.head.id || self.heard.serial > table.head.last_serial {
             (self.heard.serial, self.paging) = (0, None);
         }
         Some((self, undone_above))
