@@ -29,6 +29,8 @@ A call that was made here after the *fork* is later than all of the backup. All 
 
 A restore finds the fork from the two lists of [runs](runs-of-a-store.md): it is the end of the last run that both name, or the position of a loss. It sends that with each record. Imported records and rows are marked, so that an earlier restore does not pass for calls.
 
+Rows and records are compared again at each firing, by stamps. So an import is dated before a later call of the other kind that it would end, or that ends it. The test over every changing method showed that this was missing for bumps.
+
 A store notes the last run of another store's backup that it has taken. So a node that stood in for a group is known to have seen the group's stamps, and they alone decide when its backup is merged.
 
 Between unrelated stores, and for a bare `importpackage`, there is no fork to find. A stamp that is ahead of the clock then yields to every call made here, and any other is believed.
@@ -37,4 +39,3 @@ Between unrelated stores, and for a bare `importpackage`, there is no fork to fi
 
 - No rule can order the calls of two unrelated stores whose clocks disagreed, once the stamps are in the past. A group used to put its own calls last there, which lost a stand-in's.
 - The fork is not found for a backup of a store that has since had a second loss. It is found too late for a second restore onto the same old disk, and for the rest of a run in which damage appeared. Stamps decide then.
-- An armed record and a *bump* on different sides of the fork go by their stamps.

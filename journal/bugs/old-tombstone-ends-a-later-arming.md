@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** the independent test of backups and restores
 - **Cases:** `restore_after_a_loss_keeps_what_was_armed_since`, `merge_into_a_group_keeps_what_was_armed_there`
-- **Tests:** `calls_after_a_loss_follow_a_backup_whose_clock_was_fast`, `a_channel_s_tombstone_spares_the_firing_of_a_later_arming`, `a_fork_is_never_below_a_call_that_the_backup_may_have_known`, `restore_keeps_later_calls_although_the_fast_stamps_have_passed`
+- **Tests:** `calls_after_a_loss_follow_a_backup_whose_clock_was_fast`, `a_channel_s_tombstone_spares_the_firing_of_a_later_arming`, `a_fork_is_never_below_a_call_that_the_backup_may_have_known`, `restore_keeps_later_calls_although_the_fast_stamps_have_passed`, `an_arming_and_a_bump_keep_their_order_across_a_fork`, `every_change_outlasts_a_restore_from_either_side_of_a_fork`
 
 ## How it showed
 

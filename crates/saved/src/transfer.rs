@@ -4,7 +4,7 @@ use ferro_chain::hashing::sha256;
 use ferro_chain::{Tx, Txid};
 use ferro_wire::{Clock, Reader, WireError, Writer};
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, Entry};
 use super::disk::format::{Body, ORDERED_VERSION, RecordState};
 use super::limits::{self, Excess};
 use super::record::{Record, Timestamp};
@@ -139,6 +139,16 @@ impl Ancestor {
 /// Whether a call or a firing at this node or its group has saved a record, and no import.
 pub(super) fn is_made_here(record: &Record, catalog: &Catalog) -> bool {
     if catalog.is_of_member() { record.after.is_some() } else { !record.is_imported }
+}
+
+/// The index of the call to this node or its group that asked for a record, or 0 if none is known to have.
+pub(super) fn call_index(entry: &Entry, record: &Record, catalog: &Catalog) -> u64 {
+    match &record.fuse {
+        _ if !is_made_here(record, catalog) => 0,
+        Some(fuse) => fuse.call_index,
+        None if record.is_remainder => record.after.map_or(0, |after| after + 1),
+        None => entry.index(),
+    }
 }
 
 /// An export without its checksum. Those of earlier versions have none.

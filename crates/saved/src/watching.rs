@@ -30,14 +30,20 @@ impl Saved {
         self.watcher.handle_call(id, change, routing);
     }
 
-    /// Dates an imported abandonment before the armings that came after its backup, which go by stamps alone.
+    /// Dates an import before the armings that came after its backup, which go by stamps alone. A package keeps its
+    /// stamp, and counts as a repeat, since that ends no arming.
     pub(super) fn predate(&self, Import { body, fork, .. }: &mut Import, clock: Clock) {
         let (record, store) = (&mut body.record, &self.reconciler.records.store);
-        if let Terms::Abandonment { txid, .. } = &record.terms
-            && let fork = fork.index_for(record.timestamp, clock)
-            && let Some(armed_at) = self.watcher.armed_after(fork, **txid, store)
+        let fork = fork.index_for(record.timestamp, clock);
+        if fork < self.highest_index()
+            && record.is_of_a_call()
+            && let Some(armed_at) = self.watcher.armed_after(fork, record, store)
+            && armed_at <= record.first_called_at()
         {
-            record.timestamp = record.timestamp.min(armed_at.previous());
+            match record.terms {
+                Terms::Abandonment { .. } => record.timestamp = armed_at.previous(),
+                _ => record.repeats_since = armed_at,
+            }
         }
     }
 

@@ -26,7 +26,7 @@ use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Terms};
 use crate::records::Records;
-use crate::transfer::{Import, is_made_here};
+use crate::transfer::{Import, call_index, is_made_here};
 use crate::{Reply, StorageError};
 
 /// Which records came before and after one from a backup.
@@ -59,16 +59,6 @@ pub(super) fn survey_own(
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
     survey_beside(import, &|entry| entry.is_of_group, reconciler, cx)
-}
-
-/// The index of the call to this node or its group that asked for a record, or 0 if none is known to have.
-fn call_index(entry: &Entry, record: &Record, catalog: &Catalog) -> u64 {
-    match &record.fuse {
-        _ if !is_made_here(record, catalog) => 0,
-        Some(fuse) => fuse.call_index,
-        None if record.is_remainder => record.after.map_or(0, |after| after + 1),
-        None => entry.index(),
-    }
 }
 
 fn survey_beside(

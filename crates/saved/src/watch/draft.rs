@@ -13,7 +13,10 @@ use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, 
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, read};
 use crate::context::Context;
+use crate::record::{Record, RecordKind, Terms};
 use crate::records::Records;
+use crate::supersede::supersedes;
+use crate::transfer::call_index;
 use crate::{Ending, ImportOutcome, Reply, SavedSettings, StorageError, Timestamp};
 
 /// About 2 ms of the main loop at each member. An armed record counts as its size in such rows.
@@ -221,6 +224,14 @@ impl<'a> PendingEntry<'a> {
             stamp = Some(self.stamp_from(Timestamp(1), &item));
             item = copy.as_ref().map_or(item, |(_, held)| held.item.clone());
         }
+        if let Some(armed) = item.armed().filter(|_| is_copy && fork < self.entry.judged_at) {
+            stamp = self
+                .first_ending(armed, fork)?
+                .map(Timestamp::previous)
+                .into_iter()
+                .chain(stamp)
+                .min();
+        }
         let earlier = copy.as_ref().and_then(|(_, old)| old.item.armed());
         let is_repeat =
             copy.is_some() && item.armed().zip(earlier).is_none_or(|(new, old)| new.repeats(old));
@@ -267,6 +278,31 @@ impl<'a> PendingEntry<'a> {
             }
         }
         Ok(false)
+    }
+
+    /// The lowest stamp of the calls after `fork` that end an imported row. It must be dated before that.
+    fn first_ending(&self, armed: &Armed, fork: u64) -> Result<Option<Timestamp>, StorageError> {
+        let Ok(arming) = armed.open() else { return Ok(None) };
+        let terms = Terms::of_children(&arming.ladder.unwrap_or_default().0, 0);
+        let record = Record::new(Timestamp(0), terms, arming.txs.into());
+        let (catalog, mut stamps) = (&self.records.catalog, Vec::new());
+        let kin = record.subjects().flat_map(|subject| catalog.find(subject));
+        let kin = kin.filter(|(_, entry)| catalog.is_committed(entry) && entry.index() > fork);
+        for slot in BTreeSet::from_iter(kin.map(|(slot, _)| slot)) {
+            let later = self.records.get(slot)?;
+            let value_sat = |coin: &_| Some(self.chain.coin(coin)?.value_sat);
+            let ends = match later.kind() {
+                RecordKind::Abandonment => later.names().any(|txid| armed.txids.contains(&txid)),
+                _ => {
+                    later.may_end_armed(&record, &armed.awaited)
+                        && supersedes(&later, &record, value_sat)
+                }
+            };
+            if ends && call_index(&catalog[slot], &later, catalog) > fork {
+                stamps.push(later.first_called_at());
+            }
+        }
+        Ok(stamps.into_iter().min())
     }
 
     /// An arming comes after every record that shares a txid or a coin with it.

@@ -183,3 +183,19 @@ fn a_later_backup_ends_what_a_bump_had_although_that_has_ended_too() {
         }
     }
 }
+
+#[test]
+fn an_arming_and_a_bump_keep_their_order_across_a_fork() {
+    let locked = |fee_sat| spend(&[coin(7)], fee_sat).lock_time(9);
+    for is_armed_last in [true, false] {
+        for [mut fast, mut new] in twins(Rig::settle) {
+            fast.skew = HOUR;
+            let [arming, bumping] =
+                if is_armed_last { [&mut new, &mut fast] } else { [&mut fast, &mut new] };
+            arming.arm(ladder(locked, 50));
+            bumping.answer(lone(&spend(&[coin(7)], 5_500).build()));
+            new.restore_at(Some(0), &fast.backup());
+            assert_eq!(new.lasting_state(&locked(1_000).build()), is_armed_last.then_some(Armed));
+        }
+    }
+}
