@@ -32,12 +32,18 @@ pub(crate) fn review(ladder: &Contender<'_>, climb: &mut Climb, cx: &mut Context
     climb.catch_up(ladder.record, cx);
     let mut choice = choose(ladder, climb, cx);
     // What hinders it may have come before the new blocks: with a reorganization, or while the node was down.
-    if climb.least() > before.least() && climb.is_spared(choice.hindrance, cx) {
+    // But another ladder that has taken its place since the last block has itself just been raised by the new one.
+    let is_just_behind = choice.is_behind()
+        && climb.acceptable_on.is_some()
+        && climb.acceptable_on
+            == cx.tip_height().checked_sub(1).and_then(|it| cx.chain.hash_at(it));
+    if climb.least() > before.least() && !is_just_behind && climb.is_spared(choice.hindrance, cx) {
         *climb = before;
         climb.stop_counting();
         climb.catch_up(ladder.record, cx);
         choice = choose(ladder, climb, cx);
     }
+    climb.acceptable_on = choice.is_acceptable.then(|| cx.chain.tip().hash);
     climb.waits_on = choice.is_behind().then_some(choice.rung as u8);
     choice
 }

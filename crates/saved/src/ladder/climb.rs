@@ -39,6 +39,8 @@ pub(crate) struct Climb {
     since: Option<[Round; 2]>,
     /// The rung on which it waits behind another ladder, if it does.
     pub(super) waits_on: Option<u8>,
+    /// The tip of its last review, if that found it an acceptable rung.
+    pub(super) acceptable_on: Option<BlockHash>,
     /// Whether builders held it, and at least as many as refused it, at their last news.
     is_held: Option<bool>,
     /// The tip at which most of them said that they hold another ladder in its place.
@@ -68,6 +70,7 @@ impl Climb {
             deadline_height,
             top,
             earned: None,
+            acceptable_on: None,
             opening: None,
             pressed_since: None,
             steady_until,
