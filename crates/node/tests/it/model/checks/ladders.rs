@@ -150,7 +150,10 @@ impl History {
                 continue;
             };
             let has_climbed = from.max(highest_foreign.unwrap_or(0)) < listed;
-            if has_climbed && self.is_behind_fellows(ladder, &ladder.rungs[from]) {
+            // Its deadline takes it to its dearest rung, whoever is in the way.
+            let is_last_try = ladder.climb.is_some_and(|climb| self.is_pressing(&climb))
+                && ladder.rungs[listed + 1..].iter().all(|it| it.chain_status != ChainStatus::Open);
+            if has_climbed && !is_last_try && self.is_behind_fellows(ladder, &ladder.rungs[from]) {
                 let detail = format!("it went from rung {from} to rung {listed}");
                 return Err(self.violation("a ladder bids against another", ladder, &detail));
             }
