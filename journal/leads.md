@@ -16,9 +16,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Read only
 
-- A gateway takes a proxy's 502 or 504 for a call that saved nothing.
-- A whole restore at a resumed member ends with `markcomplete`, which also writes off the silent member. At any node it may clear a loss that was found during the restore.
-- `has_parked_bump` and `end_late_firings` may take a failed read for absence.
 - A backup from before a conflict revives an abandoned package's parent, once the abandonment is buried.
 - A first submission while a heavy twin is confirmed saves the heavy witness.
 - A flood with thousands of real coins can still part a remembered parent from its child.
