@@ -82,6 +82,13 @@ fn create(path: &Path) -> Result<SavedStore, SavedError> {
     SavedStore::open(path).inspect_err(|_| _ = remove(path))
 }
 
+/// Leaves the directory itself, which may be a mount point or a link.
 fn remove(path: &Path) -> io::Result<()> {
-    if path.try_exists()? { fs::remove_dir_all(path) } else { Ok(()) }
+    if !path.try_exists()? {
+        return Ok(());
+    }
+    fs::read_dir(path)?.try_for_each(|entry| {
+        let file = entry?.path();
+        if file.is_dir() { Ok(()) } else { fs::remove_file(file) }
+    })
 }

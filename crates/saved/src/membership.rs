@@ -28,11 +28,8 @@ impl Saved {
     /// Fails if these records are a member's, which `has_log` beside them or not. Alone it would deny what its
     /// group has saved since, and the group would undo what it acknowledged.
     pub fn check_may_run_alone(reader: &dyn SavedReader, has_log: bool) -> Result<(), LoadError> {
-        let is_members = match Store::read_applied(reader)? {
-            Some(applied) => applied.index > 0 || has_log,
-            // 5c6418f6 let a member run alone, and left its log behind.
-            None => has_log && reader.incomplete().is_some(),
-        };
+        // A log alone proves nothing: 5c6418f6 let a member run alone, and left its log behind.
+        let is_members = Store::read_applied(reader)?.is_some_and(|it| it.index > 0 || has_log);
         if is_members { Err(LoadError::OfMember) } else { Ok(()) }
     }
 

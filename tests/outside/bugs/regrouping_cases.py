@@ -4,8 +4,9 @@ import http.client
 import http.server
 import shutil
 
-from groups_cases import Group, outcome, state
-from harness import CASES, case, free_port, need, promise, run_cases, spawn, wait
+from groups_cases import Group, outcome, role, state
+from harness import CASES, case, free_port, happens, need, promise, run_cases, spawn, wait
+from storage_cases import start_after
 from ferro import RpcError, Tx, coin
 
 CASES.clear()  # those of groups_cases
@@ -90,6 +91,18 @@ def proxys_timeout_does_not_pass_for_a_call_that_saved_nothing():
         error = outcome(lambda: group.gateway.accept(tx))
         need(state(leader, tx) == "pooled", "the call did not pass the proxies")
         promise(error.code == -20, f"the package is saved, and the wallet was told {error}")
+
+
+@case
+def member_joins_with_an_empty_disk_for_its_group_log():
+    for mount, check in ("true", need), ('mount -t tmpfs -o size=30m tmpfs "$0/group"', promise):
+        with Group() as group:
+            member = group.settled()[1]
+            member.stop()
+            shutil.rmtree(member.data / "group")
+            (member.data / "group").mkdir()
+            start_after(member, mount)
+            check(happens(lambda member=member: role(member) == "follower", 15), f"it is {role(member)}: {member.health()[1]['warnings']}")
 
 
 if __name__ == "__main__":

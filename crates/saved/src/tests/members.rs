@@ -422,3 +422,15 @@ fn a_buried_record_ends_although_the_builders_tips_were_unknown_for_a_moment() {
     rig.commit();
     assert_eq!(rig.story().last(), Some(&"ended"));
 }
+
+#[test]
+fn a_member_s_records_do_not_run_alone_and_a_former_member_s_do_even_if_damaged() {
+    let mut member = Rig::leader();
+    member.send(&[&payment(500)]);
+    member.commit();
+    let disk = member.saved.reconciler.records.store.reader();
+    assert_eq!(Saved::check_may_run_alone(&**disk, false), Err(crate::LoadError::OfMember));
+    let former = crate::MemorySaved::default();
+    former.set_loss(Some(crate::Loss::Damaged));
+    assert_eq!(Saved::check_may_run_alone(&former, true), Ok(()));
+}

@@ -106,6 +106,13 @@ fn a_group_answers_as_one_node_while_its_members_fail() {
     assert_eq!(sim("group --seed 1").digest, sim("group --seed 1").digest);
 }
 
+#[test]
+fn a_watchtower_s_group_answers_as_one_node_and_shows_nothing_that_has_ended() {
+    let summaries =
+        (1..=12).into_par_iter().map(|seed| assert_passes(&format!("tower --seed {seed}")));
+    assert!(summaries.map(|summary| summary.figures["shown"]).sum::<f64>() > 1_000.0);
+}
+
 /// Only then do the small pools that this seed draws turn thousands of payments away.
 #[test]
 fn a_healed_network_agrees_at_the_full_rate() {
