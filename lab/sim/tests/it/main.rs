@@ -108,8 +108,10 @@ fn a_group_answers_as_one_node_while_its_members_fail() {
 
 #[test]
 fn a_watchtower_s_group_answers_as_one_node_and_shows_nothing_that_has_ended() {
+    // The last two left a firing parked for good.
+    let seeds = Vec::from_iter((1..=12).chain([100_096, 100_280]));
     let summaries =
-        (1..=12).into_par_iter().map(|seed| assert_passes(&format!("tower --seed {seed}")));
+        seeds.into_par_iter().map(|seed| assert_passes(&format!("tower --seed {seed}")));
     assert!(summaries.map(|summary| summary.figures["shown"]).sum::<f64>() > 1_000.0);
 }
 

@@ -355,6 +355,8 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
             Some(_) => record.called_at() > logged.called_at(),
             None => !is_late && !survey.is_copy_later && terms(record) != terms(&logged),
         };
+        // The log's copy may have been adopted later, and yet be of an earlier arming.
+        survey.is_copy_later &= !is_news;
         return Ok(if is_news { Ruling::Adopt(survey) } else { Ruling::Known });
     }
     // A dearer record may have been abandoned by an entry that the call knew, and this member does not.
