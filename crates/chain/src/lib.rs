@@ -50,9 +50,9 @@ pub use state::{
     HeaderTree, History, InvalidateError, MIN_KEEP_BLOCKS, NextTip, Retention, TipChange, Trial,
 };
 pub use store::{
-    Adoption, BlockReader, ChainStore, CoinGroup, CoinSource, CoinVisitor, Commit, Diagnosis,
-    GROUP_OUTPUTS, HeaderRecord, Loss, PieceId, PieceStore, REMEMBERED_BLOCKS, SHELF_ID, Step,
-    StoreError, StoredBody, StoredChain, StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
+    Adoption, BlockReader, BlockTrace, ChainStore, CoinGroup, CoinSource, CoinVisitor, Commit,
+    Diagnosis, GROUP_OUTPUTS, HeaderRecord, Loss, PieceId, PieceStore, REMEMBERED_BLOCKS, SHELF_ID,
+    Step, StoreError, StoredBody, StoredChain, StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
 };
 pub use tx::{Input, Output, Tx, Witness};
 pub use view::{ChainView, DiskAllowance, MemoryView, Tip};

@@ -32,6 +32,15 @@ impl BlockPrices {
     /// The length of the encoding.
     pub const LEN: usize = 12 + 2 * Self::DEPTHS;
 
+    /// For a block of which only its fees and a bound on its size are known. This is the highest price that those
+    /// allow, at every depth that the block can have reached.
+    pub(crate) fn at_most(fee_sat: u64, most_vbytes: u64, block_vbytes: u64) -> Self {
+        let vbytes = most_vbytes.min(block_vbytes.saturating_mul(PRICE_PERCENT).div_ceil(100));
+        let mut tally = FeeTally::default();
+        tally.push(fee_sat, vbytes.clamp(1, u32::MAX.into()) as u32, []);
+        tally.prices(block_vbytes)
+    }
+
     /// Its bytes on a disk.
     pub fn encode(&self) -> Vec<u8> {
         let depths = self.depths.map(|band| band.number().to_le_bytes());

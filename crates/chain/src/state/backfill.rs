@@ -10,7 +10,8 @@ use bitcoin::OutPoint;
 
 use super::{Chain, HeaderId, HeaderTree};
 use crate::{
-    Adoption, ChainView, CoinSource, GENESIS_TXID, HeaderRecord, REMEMBERED_BLOCKS, StoreError,
+    Adoption, BlockPrices, BlockTrace, ChainView, CoinSource, GENESIS_TXID, HeaderRecord,
+    REMEMBERED_BLOCKS, StoreError,
 };
 
 /// Skipped blocks are fetched and stored this many at a time. Their sizes are unknown until they have come.
@@ -19,6 +20,8 @@ const BLOCKS_AT_ONCE: usize = 2;
 const STALLED_TICKS: u32 = 30;
 /// Stops clients from queueing the whole chain ahead of one another's blocks.
 const MAX_ASKED: usize = 64;
+/// The present price goes by this many blocks, so that many of a snapshot's last ones are given theirs.
+const PRICED_BLOCKS: u32 = 3;
 
 pub(super) struct Backfill {
     /// The heights of the skipped blocks.
@@ -73,14 +76,25 @@ impl Chain {
         };
         let signed = self.tree.newest_first().filter(|other| *other != HeaderId::GENESIS);
         let former_height = self.mending.former_height.max(self.tip().height);
-        let adoption = Adoption {
+        let mut adoption = Adoption {
             headers: signed.map(record_of).collect(),
             tip: self.tree[id].hash(),
             former_height: if former_height > self.height_of(id) { former_height } else { 0 },
             coins,
         };
-        let store = self.coins.store.clone();
-        move || store.adopt(&adoption)
+        let (store, block_vbytes) = (self.coins.store.clone(), self.params().block_vbytes);
+        let priced_from = (self.height_of(id) + 1).saturating_sub(PRICED_BLOCKS);
+        move || {
+            for BlockTrace { height, fee_sat, most_bytes } in
+                adoption.coins.trace_blocks(priced_from)?
+            {
+                let prices = BlockPrices::at_most(fee_sat, most_bytes, block_vbytes);
+                let records = adoption.headers.iter_mut();
+                let own = records.filter(|record| record.is_skipped && record.height == height);
+                own.for_each(|record| _ = record.prices.get_or_insert(prices));
+            }
+            store.adopt(&adoption)
+        }
     }
 
     /// The heights of the skipped blocks that this chain wants, and has yet to store.

@@ -86,7 +86,7 @@ impl HeaderEntry {
         self.completed.is_some()
     }
 
-    /// Whether it has been validated, as part of a branch that was the active one.
+    /// Whether it has been validated, here or by a snapshot's signers, as part of a branch that was the active one.
     pub fn is_validated(&self) -> bool {
         self.record.prices.is_some()
     }

@@ -13,8 +13,8 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 pub use self::reader::{BlockReader, Loss};
 pub(crate) use self::reader::{Lease, LostBodies, Source};
 pub use self::snapshot::{
-    Adoption, CoinGroup, CoinSource, CoinVisitor, Diagnosis, GROUP_OUTPUTS, PieceId, PieceStore,
-    REMEMBERED_BLOCKS, SHELF_ID,
+    Adoption, BlockTrace, CoinGroup, CoinSource, CoinVisitor, Diagnosis, GROUP_OUTPUTS, PieceId,
+    PieceStore, REMEMBERED_BLOCKS, SHELF_ID,
 };
 pub use self::undone::{UndoneBlock, UndoneTxs};
 use crate::{Block, BlockPrices, Coin, Outline, SignedHeader, Tx};
@@ -219,7 +219,7 @@ pub struct HeaderRecord {
     pub is_invalid: bool,
     /// Whether the block is in the active chain by way of a snapshot, and the store knows no more of it than that did.
     pub is_skipped: bool,
-    /// What space in the block cost, once it has been validated.
+    /// What space in the block cost, once it has been validated. Of a snapshot's last blocks, it is an estimate.
     pub prices: Option<BlockPrices>,
 }
 

@@ -67,6 +67,22 @@ pub trait CoinSource: Send + Sync {
         first_bytes: RangeInclusive<u8>,
         visit: &mut CoinVisitor<'_>,
     ) -> Result<(), StoreError>;
+
+    /// What it tells of the blocks from this height on, whose coinbases are too young to be spent.
+    fn trace_blocks(&self, _from_height: u32) -> Result<Vec<BlockTrace>, StoreError> {
+        Ok(Vec::new())
+    }
+}
+
+/// What a snapshot shows of one of its last blocks.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockTrace {
+    /// The block's height.
+    pub height: u32,
+    /// Its fees. If its coinbase claims none, they are a share of those of the blocks around it.
+    pub fee_sat: u64,
+    /// The block was no longer than this.
+    pub most_bytes: u64,
 }
 
 /// A whole new state for a store.

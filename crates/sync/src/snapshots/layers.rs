@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use ferro_chain::{
-    Block, CoinSource, CoinVisitor, GROUP_OUTPUTS, PieceStore, StoreError, Tx, TxLocation, Txid,
-    prefetch,
+    Block, BlockTrace, CoinSource, CoinVisitor, GROUP_OUTPUTS, PieceStore, StoreError, Tx,
+    TxLocation, Txid, prefetch,
 };
 use ferro_wire::snapshot::{Layer, Snapshot};
 
@@ -61,6 +61,10 @@ impl CoinSource for SnapshotCoins {
     ) -> Result<(), StoreError> {
         let sink = &mut |head: Head, outputs: &[u8]| head.show(outputs, visit);
         merge(&*self.store, (&self.snapshot.layers, first_bytes), &self.read_bytes, sink)
+    }
+
+    fn trace_blocks(&self, from_height: u32) -> Result<Vec<BlockTrace>, StoreError> {
+        super::fees::trace_blocks(&*self.store, &self.snapshot.layers, from_height)
     }
 }
 
@@ -119,7 +123,7 @@ fn sort_block(txs: &[Tx], height: u32, sink: &mut Sink<'_>) -> Result<(), StoreE
 }
 
 /// Gives `sink` what neighbouring layers have done together, to the txids that begin with these bytes.
-fn merge(
+pub(super) fn merge(
     store: &dyn PieceStore,
     (layers, first_bytes): (&[Layer], RangeInclusive<u8>),
     read_bytes: &AtomicU64,

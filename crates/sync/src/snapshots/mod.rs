@@ -9,6 +9,7 @@
 //! beside the old, and then starts again. Until then it goes on with the coins that it has.
 
 mod download;
+mod fees;
 mod job;
 mod layers;
 mod need;

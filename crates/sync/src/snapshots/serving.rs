@@ -1,10 +1,13 @@
 //! Answering peers' requests for a snapshot, in turns and at a bounded rate.
+//!
+//! A request uses up only what its answer really takes. Every other turn goes to the links that are known to receive
+//! what they are sent, so a crowd of strangers must itself carry what it keeps from a newcomer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::PieceId;
-use ferro_relay::{Budget, CloseReason, Outbox};
+use ferro_relay::{Budget, CloseReason, Outbox, Shares};
 use ferro_wire::snapshot::{Certificate, SnapshotMessage};
 use ferro_wire::{LinkId, Moment};
 
@@ -16,6 +19,12 @@ pub(super) const WINDOW: usize = 16;
 const BYTES_PER_S: u64 = 96 << 20;
 /// Pieces in one turn of a peer.
 const TURN_PIECES: usize = 4;
+/// What it counts for to look for a piece, beyond its bytes.
+const LOOKUP_BYTES: u64 = 512;
+/// A link that has been sent this much has received some: the transport ends one that leaves 32 MiB in its queue.
+const PROOF_BYTES: u64 = 40 << 20;
+/// Offers have an allowance of their own, or they could be asked for without end.
+const OFFERS_PER_S: u64 = 384;
 
 /// A builder has thousands of couriers, so no request has it go through all who ask.
 pub(super) struct Server {
@@ -27,16 +36,30 @@ pub(super) struct Server {
     offer_turns: VecDeque<LinkId>,
     /// The pieces that each peer wants.
     requests: BTreeMap<LinkId, Vec<PieceId>>,
-    piece_turns: VecDeque<LinkId>,
+    /// The bytes of pieces that each has been sent.
+    sent_bytes: BTreeMap<LinkId, u64>,
+    /// Those that are not known to receive, and those that are, in the order of their turns.
+    piece_turns: [VecDeque<LinkId>; 2],
+    lines: Shares<2>,
     budget: Budget,
+    offers: Budget,
     is_reading: bool,
 }
 
 impl Server {
     pub(super) fn new(now: Moment) -> Self {
-        let budget = Budget::new(BYTES_PER_S, (WINDOW * PIECE_BYTES) as u64, now);
-        let (waiting, offer_turns, requests, piece_turns) = Default::default();
-        Self { height: 0, waiting, offer_turns, requests, piece_turns, budget, is_reading: false }
+        Self {
+            height: 0,
+            waiting: BTreeMap::new(),
+            offer_turns: VecDeque::new(),
+            requests: BTreeMap::new(),
+            sent_bytes: BTreeMap::new(),
+            piece_turns: Default::default(),
+            lines: Shares::default(),
+            budget: Budget::new(BYTES_PER_S, (WINDOW * PIECE_BYTES) as u64, now),
+            offers: Budget::new(OFFERS_PER_S, WINDOW as u64, now),
+            is_reading: false,
+        }
     }
 
     pub(super) fn handle_want_offer(&mut self, link: LinkId, height: u32) {
@@ -51,17 +74,24 @@ impl Server {
         if ids.len() == WINDOW {
             return outbox.close(link, CloseReason::Misbehaved("too many requests for pieces"));
         }
-        self.piece_turns.extend(ids.is_empty().then_some(link));
         ids.push(id);
+        if ids.len() == 1 {
+            self.line_up(link);
+        }
+    }
+
+    fn line_up(&mut self, link: LinkId) {
+        let receives = *self.sent_bytes.entry(link).or_default() >= PROOF_BYTES;
+        self.piece_turns[usize::from(receives)].push_back(link);
     }
 
     pub(super) fn handle_peer_down(&mut self, link: LinkId) {
         self.waiting.remove(&link);
         self.requests.remove(&link);
+        self.sent_bytes.remove(&link);
     }
 
-    /// Sends the offers that are due. Each counts as a piece, or it could be asked for without end. Says when
-    /// there may be more to do.
+    /// Sends the offers that are due. Says when there may be more to do.
     pub(super) fn offer(
         &mut self,
         signed: Option<&Arc<Certificate>>,
@@ -73,27 +103,32 @@ impl Server {
             let due = self.waiting.iter().filter(|(_, above)| **above < height);
             self.offer_turns = due.map(|(link, _)| *link).collect();
         }
-        while let Some(signed) = signed.filter(|_| self.budget.solvent_at() <= now)
+        while let Some(signed) = signed.filter(|_| self.offers.solvent_at() <= now)
             && let Some(link) = self.offer_turns.pop_front()
         {
             if self.waiting.remove(&link).is_some() {
-                self.budget.spend(PIECE_BYTES as u64, now);
+                self.offers.spend(1, now);
                 outbox.send(link, SnapshotMessage::Offer(signed.clone()));
             }
         }
-        let has_work =
-            !self.offer_turns.is_empty() || !self.piece_turns.is_empty() && !self.is_reading;
-        if has_work { self.budget.solvent_at() } else { Moment::NEVER }
+        let has_turns = !self.is_reading && self.piece_turns.iter().any(|line| !line.is_empty());
+        let due =
+            |has_work, budget: &Budget| if has_work { budget.solvent_at() } else { Moment::NEVER };
+        due(has_turns, &self.budget).min(due(!self.offer_turns.is_empty(), &self.offers))
     }
 
     /// The pieces to read next, and for whom.
     pub(super) fn begin_turn(&mut self, now: Moment) -> Option<(LinkId, Vec<PieceId>)> {
         let may_begin = !self.is_reading && self.budget.solvent_at() <= now;
-        let mut turns = std::iter::from_fn(|| self.piece_turns.pop_front_if(|_| may_begin));
+        let mut turns = std::iter::from_fn(|| {
+            let line = self.lines.next(|line| may_begin && !self.piece_turns[line].is_empty())?;
+            self.lines.spend(line, 1);
+            self.piece_turns[line].pop_front()
+        });
         let (link, mut ids) = turns.find_map(|link| self.requests.remove_entry(&link))?;
         if ids.len() > TURN_PIECES {
             self.requests.insert(link, ids.split_off(TURN_PIECES));
-            self.piece_turns.push_back(link);
+            self.line_up(link);
         }
         self.is_reading = true;
         Some((link, ids))
@@ -107,7 +142,9 @@ impl Server {
         now: Moment,
     ) {
         self.is_reading = false;
-        self.budget.spend((pieces.len() * PIECE_BYTES) as u64, now);
+        let bytes: u64 = pieces.iter().map(|piece| piece.len() as u64).sum();
+        self.budget.spend(bytes + pieces.len() as u64 * LOOKUP_BYTES, now);
+        self.sent_bytes.entry(link).and_modify(|sent| *sent += bytes);
         pieces.into_iter().for_each(|piece| outbox.send(link, SnapshotMessage::Piece(piece)));
     }
 }

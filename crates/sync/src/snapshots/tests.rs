@@ -2,10 +2,11 @@
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    AcceptAllVerifier, Block, BlockDraft, BuilderKey, ChainParams, ChainStore, MemoryStore,
-    OutPoint, REMEMBERED_BLOCKS, Retention, Script, Tx,
+    AcceptAllVerifier, Block, BlockDraft, BlockPrices, BuilderKey, ChainParams, ChainStore,
+    MemoryStore, OutPoint, REMEMBERED_BLOCKS, Retention, Script, Tx,
 };
 use ferro_store::DiskChainStore;
+use ferro_wire::snapshot::Certificate;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,8 +15,12 @@ use super::*;
 const SECRET: [u8; 32] = [1; 32];
 
 fn open(store: impl ChainStore + 'static) -> Chain {
+    open_with(store, 1 << 30)
+}
+
+fn open_with(store: impl ChainStore + 'static, block_vbytes: u64) -> Chain {
     let builders = [BuilderKey::public_key(&SECRET)].into();
-    let params = ChainParams { builders, block_vbytes: 1 << 30, block_interval_s: 0 };
+    let params = ChainParams { builders, block_vbytes, block_interval_s: 0 };
     Chain::open(params, Arc::new(store), Arc::new(AcceptAllVerifier), Retention::default()).unwrap()
 }
 
@@ -49,8 +54,12 @@ impl Whole {
     }
 
     fn mine(&mut self, txs: Vec<Tx>) -> Arc<Block> {
+        self.mine_for(txs, 0)
+    }
+
+    fn mine_for(&mut self, txs: Vec<Tx>, fee_sat: u64) -> Arc<Block> {
         let (parent, payout) = (self.chain.tip(), Script::faucet());
-        let draft = BlockDraft { parent, unix_ms: 0, txs, fee_sat: 0, payout, extra_nonce: 0 };
+        let draft = BlockDraft { parent, unix_ms: 0, txs, fee_sat, payout, extra_nonce: 0 };
         let key = BuilderKey::new(&SECRET, self.chain.params()).unwrap();
         let block = Arc::new(draft.assemble(&key).unwrap());
         add(&mut self.chain, &block);
@@ -231,11 +240,105 @@ fn time_to_serve(strangers: u64) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "known bug empty-requests-slow-a-snapshot")]
 fn requests_for_missing_pieces_do_not_slow_a_snapshot() {
     assert!(time_to_serve(0) < Duration::from_secs(2));
-    assert!(
-        time_to_serve(95) < Duration::from_secs(10),
-        "known bug empty-requests-slow-a-snapshot"
-    );
+    assert!(time_to_serve(95) < Duration::from_secs(10));
+}
+
+/// What each of 95 strangers keeps asking for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Nuisance {
+    Offers,
+    /// Pieces of this length, which it never reads. When its queue is full, it comes back on a new link.
+    Pieces(usize),
+}
+
+/// How long a peer waits for 480 MiB, which is five seconds' allowance, if a turn takes the disk 20 µs.
+fn time_beside(nuisance: Nuisance) -> Duration {
+    let mut whole = Whole::new(0);
+    whole.mine(Vec::new());
+    let signed = Arc::new(Certificate { snapshot: whole.snapshot, heartbeats: Vec::new() });
+    let (mut server, mut now) = (Server::new(Moment::START), Moment::START);
+    let ask = |server: &mut Server, link, count| {
+        (0..count).for_each(|_| server.handle_want_piece(link, [1; 32], &mut Outbox::default()));
+    };
+    let mut sent = vec![0; if nuisance == Nuisance::Offers { 1 } else { 96 }];
+    (0..sent.len()).for_each(|link| ask(&mut server, LinkId(link as u64), serving::WINDOW));
+    let mut next_asking = now;
+    while sent[0] < 480 << 20 && now < Moment::START + Duration::from_secs(100) {
+        now += Duration::from_micros(20);
+        if nuisance == Nuisance::Offers && now >= next_asking {
+            (1..96).for_each(|link| server.handle_want_offer(LinkId(link), 0));
+            next_asking = now + Duration::from_millis(100);
+        }
+        let turn = server.begin_turn(now);
+        server.offer(Some(&signed), &mut Outbox::default(), now);
+        let Some((link, ids)) = turn else { continue };
+        let length = match nuisance {
+            Nuisance::Pieces(length) if link != LinkId(0) => length,
+            _ => pieces::PIECE_BYTES,
+        };
+        let pieces = ids.iter().map(|_| vec![0; length]).collect();
+        server.end_turn(link, pieces, &mut Outbox::default(), now);
+        ask(&mut server, link, ids.len());
+        sent[link.0 as usize] += length * ids.len();
+        if link != LinkId(0) && sent[link.0 as usize] > 36 << 20 {
+            server.handle_peer_down(link);
+            ask(&mut server, LinkId(sent.len() as u64), serving::WINDOW);
+            sent.push(0);
+        }
+    }
+    now - Moment::START
+}
+
+#[test]
+fn requests_for_offers_take_nothing_from_pieces() {
+    let time = time_beside(Nuisance::Offers);
+    assert!(time <= Duration::from_secs(5), "{time:?}");
+}
+
+#[test]
+fn requests_for_short_pieces_use_up_only_their_bytes() {
+    let times = [0, 32].map(Nuisance::Pieces).map(time_beside);
+    assert!(times.iter().all(|time| *time < Duration::from_secs(6)), "{times:?}");
+}
+
+#[test]
+fn pieces_that_are_never_read_delay_a_snapshot_by_under_a_minute() {
+    let time = time_beside(Nuisance::Pieces(pieces::PIECE_BYTES));
+    assert!(time < Duration::from_secs(60), "{time:?}");
+}
+
+#[test]
+fn a_snapshot_tells_what_its_last_blocks_cost_at_most() {
+    compare_prices(|height| 100_000 * height, true);
+}
+
+#[test]
+fn a_snapshot_tells_what_blocks_cost_whose_fees_were_not_claimed() {
+    compare_prices(|_| 500_000, false);
+}
+
+/// Adopts a snapshot at each height. The first sixteen blocks are full, and pay `fee_sat_at` their heights.
+fn compare_prices(fee_sat_at: fn(u64) -> u64, are_claimed: bool) {
+    let rate = |prices: BlockPrices| prices.price.fee / i64::from(prices.price.size);
+    let mut whole = Whole { chain: open_with(MemoryStore::default(), 10_400), ..Whole::new(0) };
+    // The last three have layers of their own, which show that they had room.
+    for height in 1..=19 {
+        let (pad, fee_sat) = if height > 16 { (0, 900_000) } else { (9_890, fee_sat_at(height)) };
+        let tx = TxBuilder::new([Utxo::genesis(height as u32)]).pad(pad).fee_sat(fee_sat).build();
+        whole.mine_for(vec![tx], if are_claimed { fee_sat } else { 0 });
+        let dir = tempfile::tempdir().unwrap();
+        let open_disk = || open_with(DiskChainStore::open(dir.path()).unwrap(), 10_400);
+        let mut other = open_disk();
+        whole.blocks.iter().for_each(|block| _ = other.add_header(block.header()).unwrap());
+        whole.give_to(other);
+        let other = open_disk();
+        let [truth, told] = [&whole.chain, &other]
+            .map(|chain| Vec::from_iter(chain.recent_prices().take(3).map(rate)));
+        assert_eq!(truth.len(), told.len(), "at {height}");
+        let is_near = |(truth, told): (&i64, &i64)| (*truth..=truth + truth / 19).contains(told);
+        assert!(truth.iter().zip(&told).all(is_near), "{truth:?} {told:?}");
+        assert_eq!(truth[0] == 0, height > 16);
+    }
 }
