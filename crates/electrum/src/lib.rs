@@ -17,6 +17,7 @@ mod listener;
 mod methods;
 mod notifications;
 mod old_blocks;
+mod parents;
 mod server;
 mod session;
 mod stocktaking;

@@ -10,6 +10,7 @@ use ferro_rpc::tls::Certificate;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::connection;
+use crate::parents::RefusedParents;
 use crate::server::Server;
 use crate::session::Caller;
 
@@ -42,6 +43,7 @@ impl Listener {
             let (client, tls) = (server.clients.admit(from.ip()), self.tls.clone());
             let caller = Caller {
                 server: server.clone(),
+                parents: RefusedParents::new(client.charge(0)).into(),
                 client,
                 last_broadcast: None.into(),
                 shown: Default::default(),

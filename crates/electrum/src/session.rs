@@ -16,6 +16,7 @@ use crate::freshness::Tip;
 use crate::index::{Index, ReadError, ScriptHash, ScriptKey, Status};
 use crate::lanes::Lane;
 use crate::old_blocks::Shown;
+use crate::parents::RefusedParents;
 use crate::server::Server;
 use crate::subscriptions::Inbox;
 
@@ -28,6 +29,7 @@ pub struct Caller {
     pub client: Arc<Client>,
     /// When the node last took a broadcast of its own, which its reads must show.
     pub last_broadcast: Mutex<Option<Instant>>,
+    pub parents: Mutex<RefusedParents>,
     pub shown: Mutex<Shown>,
 }
 

@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 from types import SimpleNamespace
 
 from harness import Net, Node, case, happens, need, promise, run_cases, spawn
-from connectors_cases import Pay, Wallet, outcome, script, served
+from connectors_cases import Pay, Wallet, outcome, rescue, script, served
 from ferro import GENESIS, P2WPKH, Gateway, Network, Tx, coin
 from gateway_cases import healthy, send
 from stress_cases import ALLOWED_MB, ask, drain, fill
@@ -259,6 +259,23 @@ def templates_keep_their_places_among_long_answers():
         template = "getblocktemplate", {"rules": ["segwit"]}
         replies = [it["result"] for it in node.batch([template, ("getrawmempool", True), template, ("getrawmempool", False), template])]
         promise([len(it.get("transactions", it) if isinstance(it, dict) else it) for it in replies] == [10_000] * 5, "an answer is short")
+
+
+@case
+def free_parents_of_many_coins_part_no_parent_from_its_child():
+    with served() as (_, _, server), Wallet(server) as victim, Wallet(server, "127.0.0.9") as other:
+        def answer(number, spenders):
+            junk = [Tx([coin(1_000_000 * number + k // spenders)], 0, sequence=0xF000_0000 + k).hex for k in range(30_000)]
+            parent, child = rescue(number)
+            outcome(victim.broadcast, parent)
+            began = time.monotonic()
+            for at in range(0, len(junk), 1_000):
+                other.send([other.request("blockchain.transaction.broadcast", it) for it in junk[at:at + 1_000]])
+                other.reply()
+            return outcome(victim.broadcast, child), time.monotonic() - began
+        need(isinstance(answer(1, 30_000)[0], str), "a flood on one coin parted them")
+        said, took = answer(2, 4)
+        promise(isinstance(said, str), f"{took:.1f} s after its parent, a child got {said}")
 
 
 if __name__ == "__main__":

@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bitcoin::hex::{DisplayHex, FromHex};
+use ferro_chain::Tx;
 use ferro_rpc::client::{CallError, Reply};
 use ferro_rpc::error::{Code, RpcError};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 use serde_json::value::RawValue;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::call::{Call, Outcome, json};
@@ -45,6 +47,10 @@ struct Member {
 struct Submission {
     method: &'static str,
     raw: Box<RawValue>,
+    /// A lone transaction that can be decoded.
+    tx: Option<Tx>,
+    /// Whether it is a [parent that is sent again](crate::parents), of which the client hears nothing.
+    is_reminder: bool,
     is_verbose: bool,
     is_accepted: bool,
     outcome: Option<Outcome>,
@@ -52,19 +58,39 @@ struct Submission {
 
 /// Carries out broadcasts in order, and gives their outcomes. Neighbours share a request, and so a sync.
 pub async fn broadcast(caller: &Caller, calls: Vec<&Call>) -> Vec<Outcome> {
-    let mut all = Vec::from_iter(calls.into_iter().map(Submission::new));
+    let mut all = Vec::new();
+    for mut submission in calls.into_iter().map(Submission::new) {
+        if let Ok(submission) = &mut submission
+            && let Some(tx) = submission.decode(caller).await
+        {
+            let ancestors = caller.parents.lock().take_ancestors(tx);
+            all.extend(ancestors.into_iter().map(Submission::reminder).map(Ok));
+        }
+        all.push(submission);
+    }
     let deadline = Instant::now() + RETRY_TIME;
     let (mut run, mut digits) = (Vec::new(), 0);
-    for submission in all.iter_mut().flatten() {
-        digits += submission.raw.get().len();
+    for family in all.split_inclusive_mut(|submission| !is_reminder(submission)) {
+        let family_digits = digits_of(family.iter().flatten());
+        digits += family_digits;
         if digits > SHORT_BROADCAST_DIGITS {
             submit(caller, std::mem::take(&mut run), deadline).await;
-            digits = submission.raw.get().len();
+            digits = family_digits;
         }
-        run.push(submission);
+        run.extend(family.iter_mut().flatten());
     }
     submit(caller, run, deadline).await;
+    all.iter().flatten().for_each(|submission| submission.note_outcome(caller));
+    all.retain(|submission| !is_reminder(submission));
     all.into_iter().map(|submission| submission?.outcome.expect("each was submitted")).collect()
+}
+
+fn is_reminder(submission: &Result<Submission, RpcError>) -> bool {
+    submission.as_ref().is_ok_and(|submission| submission.is_reminder)
+}
+
+fn digits_of<'a>(submissions: impl Iterator<Item = &'a Submission>) -> usize {
+    submissions.map(|submission| submission.raw.get().len()).sum()
 }
 
 /// Lets the index catch up, so that other connections are likely to see what this one has broadcast.
@@ -74,8 +100,8 @@ pub async fn await_index(caller: &Caller) {
 
 /// Sending the same again does no harm.
 async fn submit(caller: &Caller, mut run: Vec<&mut Submission>, deadline: Instant) {
-    while let Some(first) = run.first() {
-        let is_short = first.raw.get().len() <= SHORT_BROADCAST_DIGITS;
+    while !run.is_empty() {
+        let is_short = digits_of(run.iter().map(|it| &**it)) <= SHORT_BROADCAST_DIGITS;
         let lane = if is_short { Lane::ShortBroadcast } else { Lane::LongBroadcast };
         let turn = caller.client.enter(lane).await;
         let calls = Vec::from_iter(run.iter().map(|it| (it.method, (&it.raw, NO_FEE_CAP))));
@@ -108,19 +134,48 @@ fn has_no_verdict(error: &CallError) -> bool {
     error.node_is_down() && data.is_none_or(|data| data.get("refusal").is_none())
 }
 
+fn has_quote(error: &RpcError) -> bool {
+    let data = error.data.as_ref().and_then(|data| serde_json::from_str::<Value>(data.get()).ok());
+    data.is_some_and(|data| data.get("refusal").unwrap_or(&data).get("shortfall_sat").is_some())
+}
+
 impl Submission {
     fn new(call: &Call) -> Result<Self, RpcError> {
         let (method, name, is_verbose) = match call.method.ends_with("_package") {
             true => ("submitpackage", "raw_txs", call.optional(1, "verbose")?.unwrap_or(false)),
             false => ("sendrawtransaction", "raw_tx", false),
         };
-        Ok(Self {
-            method,
-            raw: call.required(0, name)?,
-            is_verbose,
-            is_accepted: false,
-            outcome: None,
-        })
+        Ok(Self { is_verbose, ..Self::plain(method, call.required(0, name)?) })
+    }
+
+    fn reminder(tx: Tx) -> Self {
+        let raw = json(tx.bytes().to_lower_hex_string()).expect("hex is plain data");
+        Self { tx: Some(tx), is_reminder: true, ..Self::plain("sendrawtransaction", raw) }
+    }
+
+    fn plain(method: &'static str, raw: Box<RawValue>) -> Self {
+        let (tx, is_reminder, is_verbose, is_accepted, outcome) = Default::default();
+        Self { method, raw, tx, is_reminder, is_verbose, is_accepted, outcome }
+    }
+
+    async fn decode(&mut self, caller: &Caller) -> Option<&Tx> {
+        let hex: String = serde_json::from_str(self.raw.get()).ok()?;
+        let is_short = hex.len() <= SHORT_BROADCAST_DIGITS;
+        let decode = move || Tx::decode(&Vec::from_hex(&hex).ok()?).ok();
+        self.tx =
+            if is_short { decode() } else { caller.in_lane(Lane::Decode, move |_| decode()).await };
+        self.tx.as_ref()
+    }
+
+    /// Keeps it if it lacked only fee, and forgets its ancestors if it was accepted.
+    fn note_outcome(&self, caller: &Caller) {
+        match (&self.tx, &self.outcome) {
+            (Some(tx), Some(Ok(_))) => _ = caller.parents.lock().take_ancestors(tx),
+            (Some(tx), Some(Err(error))) if has_quote(error) => {
+                caller.parents.lock().keep(tx.clone())
+            }
+            _ => {}
+        }
     }
 
     /// What the client is told of the node's `result`.
