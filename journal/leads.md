@@ -18,8 +18,8 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 - A backup from before a conflict revives an abandoned package's parent, once the abandonment is buried.
 - A first submission while a heavy twin is confirmed saves the heavy witness.
-- A flood with thousands of real coins can still part a remembered parent from its child.
+- Strangers' submissions share one line with wallets' `sendrawtransaction`, and one that hangs up gives back its place while its call stays queued.
 - During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
-- The Electrum server calls as a stranger, so its index waits behind other strangers. It reports a broadcast that timed out as -28.
+- The Electrum server reports a broadcast that timed out as -28.
 - A wiped lone node answers an old cursor of `listspends` with an empty list.
 - A builder that is cut off gives final refusals that a newer block could lift.

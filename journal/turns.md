@@ -18,6 +18,6 @@ A caller waits while it holds only its request. Each later stage has a few place
 | End a trip after a millisecond | Not built. Which reads share a moment would depend on the scheduler. Trips end by the items that they have copied. |
 | Slice every `gettxspendingprevout` of over 16 outputs | Written first. The benchmarks ask it together with the tip, and count on one moment for both. Only searches of the chain for over 1,024 outputs are sliced. |
 
-## What is left
+## What it missed
 
-A reply under 1 MiB takes no room, so 4,096 clients that do not read could hold 4 GiB. No table yet gives the dearest input of each method.
+Turns that each method must ask for [were not enough](bugs/calls-without-a-turn-hold-up-a-rescue.md), and [short replies and ids](bugs/long-ids-exhaust-memory.md) had to be counted too.
