@@ -18,6 +18,7 @@ use ferro_wire::{LinkId, Moment};
 use crate::contents::{MAX_REQUEST_BYTES, request_bytes};
 use crate::context::Context;
 use crate::neighbours::Neighbours;
+use crate::searches::Searches;
 
 /// All that is carried, in bytes a second and at once: of what is patient, and of what is urgent.
 const CARRIED_BYTES: [(u64, u64); 2] = [(640 << 10, 1_536 << 10), (256 << 10, 1_536 << 10)];
@@ -49,6 +50,9 @@ pub(crate) const REQUEST_OPS: u64 = 200;
 /// The same for finding one transaction in a block.
 const READ_OPS: u64 = 500;
 
+/// What tells a parcel's request from others.
+pub(crate) type Name = (u64, BuilderSet);
+
 /// A relay's part in carrying.
 pub(crate) struct Carrier {
     /// What each of a link's loads lacks of the highest: of what is patient or urgent, and its own or passed on.
@@ -59,7 +63,8 @@ pub(crate) struct Carrier {
     /// The requests whose parcels the intake has, by token. Its queue bounds them.
     judging: BTreeMap<u64, Request>,
     tokens: u64,
-    routed: Generations<(u64, BuilderSet), Moment, 4_096>,
+    routed: Generations<Name, Moment, 4_096>,
+    searches: Searches,
     pub carried: u64,
     pub dropped: u64,
 }
@@ -70,7 +75,7 @@ pub(crate) struct Ways<'a> {
     pub builders: Vec<(BuilderSet, LinkId)>,
     /// Every builder of the network.
     pub all: BuilderSet,
-    pub neighbours: &'a Neighbours,
+    pub neighbours: &'a mut Neighbours,
 }
 
 impl Carrier {
@@ -83,6 +88,7 @@ impl Carrier {
             judging: BTreeMap::new(),
             tokens: 0,
             routed: Generations::default(),
+            searches: Searches::new(now),
             carried: 0,
             dropped: 0,
         }
@@ -91,10 +97,12 @@ impl Carrier {
     pub fn handle_peer_up(&mut self, link: LinkId, now: Moment) {
         let quietness = [LOAD_BYTES; 4].map(|(rate, burst)| Budget::new(rate, burst, now));
         self.quietness.insert(link, quietness);
+        self.searches.handle_peer_up(link, now);
     }
 
     pub fn handle_peer_down(&mut self, link: LinkId) {
         self.quietness.remove(&link);
+        self.searches.handle_peer_down(link);
     }
 
     /// Returns the request if it can be passed on at once. Otherwise its parcel goes to the intake.
@@ -150,8 +158,11 @@ impl Carrier {
     ) {
         let (bytes, now) = (request_bytes(&request.body), cx.now);
         let can_go = request.path.len() + 1 < MAX_HOPS && bytes <= MAX_REQUEST_BYTES;
-        if !can_go || request.wanted == 0 || ways.builders.is_empty() && self.is_echo(&request, now)
-        {
+        if !can_go || request.wanted == 0 {
+            return;
+        } else if request.is_search() {
+            return self.pass_search_on(from, request, ways, cx);
+        } else if ways.builders.is_empty() && self.is_echo(&request, now) {
             return;
         }
         let Some(quietness) = self.quietness.get_mut(&from) else { return };
@@ -194,9 +205,7 @@ impl Carrier {
         request.is_wide =
             request.is_wide && may_copy && take(&mut self.copied, bytes * spares as u64);
         request.rank = request.rank.min((quietness * 255 / LOAD_BYTES.1) as u8);
-        request.turn = request.turn.wrapping_add(from.0 as u8);
-        request.path.push(from.0);
-        self.carried += 1;
+        self.add_hop(from, &mut request);
         if ways.builders.is_empty() {
             let spares = usize::from(request.is_urgent && request.is_wide);
             for link in ways.neighbours.next_hops(cx.routes, from, spares) {
@@ -207,9 +216,41 @@ impl Carrier {
         }
     }
 
+    /// A search goes to one builder if the courier has a link. Otherwise it spreads, but only as far as pools hold it.
+    fn pass_search_on(
+        &mut self,
+        from: LinkId,
+        mut request: Request,
+        ways: Ways<'_>,
+        cx: &mut Context<'_>,
+    ) {
+        let mut links = match &request.body {
+            _ if !ways.builders.is_empty() => Vec::new(),
+            Body::Parcel(_, txs) if is_pooled(txs, cx.pool) => {
+                ways.neighbours.for_search(true, cx.now)
+            }
+            _ => ways.neighbours.next_hops(cx.routes, from, 0).to_vec(),
+        };
+        links.retain(|link| *link != from);
+        if !self.searches.admit((from, &request), links.len(), &mut self.copied, cx.now) {
+            return;
+        }
+        request.is_wide = false;
+        self.add_hop(from, &mut request);
+        links.into_iter().for_each(|link| cx.outbox.send(link, request.clone()));
+        if !ways.builders.is_empty() {
+            send_to_builders(request, &ways.builders, cx.outbox);
+        }
+    }
+
+    fn add_hop(&mut self, from: LinkId, request: &mut Request) {
+        request.turn = request.turn.wrapping_add(from.0 as u8);
+        request.path.push(from.0);
+        self.carried += 1;
+    }
+
     fn is_echo(&mut self, request: &Request, now: Moment) -> bool {
-        let Body::Parcel(id, txs) = &request.body else { return false };
-        let name = (Key::of(*id, txs).0 ^ digest_of(txs), request.wanted);
+        let Some(name) = name_of(request) else { return false };
         let is_echo = self.routed.get(&name).is_some_and(|at| now - *at < ECHO);
         if !is_echo {
             self.routed.insert(name, now);
@@ -236,6 +277,12 @@ pub(crate) fn blameless(txs: &[Tx], origin: Origin, cx: &mut Context<'_>) -> Arc
     };
     let find = |tx: &Tx| proven.iter().find(|it| it.txid() == tx.txid()).cloned();
     txs.iter().filter_map(|tx| find(tx).or_else(|| confirmed(tx))).collect()
+}
+
+/// Questions have none.
+pub(crate) fn name_of(request: &Request) -> Option<Name> {
+    let Body::Parcel(id, txs) = &request.body else { return None };
+    Some((Key::of(*id, txs).0 ^ digest_of(txs), request.wanted))
 }
 
 /// Gives a wide request to each wanted builder that has a link. The one whose turn it is is to reach the rest.

@@ -140,6 +140,8 @@ impl Delivery {
                 sender.neighbours.insert(builder_bit(&sender.builders.ids, peer.id), link);
                 sender.neighbours.expect_replies(link, cx.now);
                 sender.handle_carrier_up(link, cx);
+            } else {
+                sender.neighbours.insert_stranger(link);
             }
         } else if peer.direction == Direction::Outbound {
             sender.neighbours.expect_replies(link, cx.now);
@@ -342,7 +344,7 @@ impl Delivery {
 
     fn carry(&mut self, from: LinkId, request: Option<(Request, u64)>, cx: &mut Context<'_>) {
         let (Some(carrier), Some(request)) = (&mut self.carrier, request) else { return };
-        let Sender { courier, builders, neighbours, .. } = &self.sender;
+        let Sender { courier, builders, neighbours, .. } = &mut self.sender;
         let (all, builders) = (builders.others, courier.links_to(builders.ready(cx.now)));
         carrier.pass_on(from, request, Ways { builders, all, neighbours }, cx);
     }

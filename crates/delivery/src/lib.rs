@@ -24,6 +24,7 @@ mod neighbours;
 mod parcel;
 mod pieces;
 mod refusals;
+mod searches;
 mod sender;
 #[cfg(test)]
 mod tests;

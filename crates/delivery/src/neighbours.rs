@@ -1,8 +1,8 @@
 //! The gossip peers that may carry for this node, and which of them are asked first.
 //!
-//! Strangers are left out, or anyone could draw a node's parcels to itself.
+//! Strangers get only [searches](crate::searches), or anyone could draw a node's parcels to itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferro_relay::Budget;
@@ -20,6 +20,11 @@ const MOST_CARRIERS: usize = 8;
 /// The replies that are passed back from one link, in bytes a second and at once. A hostile builder or peer can
 /// name any way back.
 const REPLY_BYTES: (u64, u64) = (2 << 20, 4 << 20);
+/// The same from a stranger, once it has been given a search.
+const STRANGERS_REPLY_BYTES: (u64, u64) = (2 << 10, 64 << 10);
+/// The payments that enter by one builder, each second and at once. More than that could not all be sent again in time
+/// if it stalled, so they go on to the next.
+const PAYMENTS_IN_TURN: (u64, u64) = (512, 128);
 /// A link that has missed two heartbeats may have been cut.
 const DIRECT_FOR: Duration = Duration::from_secs(8);
 
@@ -30,9 +35,10 @@ pub(crate) type Links = SmallVec<[LinkId; MOST_CARRIERS]>;
 pub(crate) struct Neighbours {
     /// Each with its bit, or 0 for a relay.
     peers: Vec<(BuilderSet, LinkId)>,
+    strangers: BTreeSet<LinkId>,
     /// At a builder, its courier's links that have lately brought a heartbeat, with when.
     direct: BTreeMap<BuilderSet, (LinkId, Moment)>,
-    /// The peers' links and the courier's, which alone may bring replies.
+    /// The links that have been given requests, which alone may bring replies.
     replies: BTreeMap<LinkId, Budget>,
     for_payments: Option<Term>,
     /// The last one of those to fail, which is not chosen next.
@@ -41,6 +47,7 @@ pub(crate) struct Neighbours {
     quickest: Links,
     /// See [`Request::turn`](ferro_wire::carry::Request::turn).
     pub turn: u8,
+    payments_in_turn: Option<Budget>,
 }
 
 #[derive(Clone, Copy)]
@@ -55,11 +62,16 @@ impl Neighbours {
         self.peers.push((bit, link));
     }
 
+    pub fn insert_stranger(&mut self, link: LinkId) {
+        self.strangers.insert(link);
+    }
+
     pub fn expect_replies(&mut self, link: LinkId, now: Moment) {
         self.replies.insert(link, Budget::new(REPLY_BYTES.0, REPLY_BYTES.1, now));
     }
 
     pub fn remove(&mut self, link: LinkId) {
+        self.strangers.remove(&link);
         if self.replies.remove(&link).is_some() {
             self.peers.retain(|(_, other)| *other != link);
             self.direct.retain(|_, (other, _)| *other != link);
@@ -116,6 +128,24 @@ impl Neighbours {
         self.for_payments.map(|term| term.link)
     }
 
+    /// A payment has left with the present turn.
+    pub fn note_payment(&mut self, now: Moment) {
+        let (rate, burst) = PAYMENTS_IN_TURN;
+        if !self.payments_in_turn.get_or_insert(Budget::new(rate, burst, now)).try_spend(1, now) {
+            (self.turn, self.payments_in_turn) = (self.turn.wrapping_add(1), None);
+        }
+    }
+
+    /// The links that a search goes by. From now on they may bring replies.
+    pub fn for_search(&mut self, has_strangers: bool, now: Moment) -> Vec<LinkId> {
+        let strangers = self.strangers.iter().copied().filter(|_| has_strangers);
+        let (rate, burst) = STRANGERS_REPLY_BYTES;
+        for link in strangers.clone() {
+            self.replies.entry(link).or_insert(Budget::new(rate, burst, now));
+        }
+        self.peers.iter().map(|(_, link)| *link).chain(strangers).collect()
+    }
+
     /// The carriers of a retry. A builder has too many peers to ask them all, so relays come first.
     pub fn for_retry(&self, rng: &mut impl Rng) -> Links {
         let mut links = Links::new();
@@ -130,6 +160,9 @@ impl Neighbours {
 
     /// Most builders have signed for a parcel, and this link brought the last of those receipts.
     pub fn note_success(&mut self, link: LinkId, is_package: bool, is_retry: bool, now: Moment) {
+        if self.strangers.contains(&link) {
+            return;
+        }
         if is_package {
             self.quickest.retain(|other| *other != link);
             self.quickest.insert(0, link);

@@ -78,6 +78,7 @@ pub(crate) struct Attempt {
     pub retries: u8,
     /// Whether any of those has sent anything, so that an answer may be to that.
     pub is_pursued: bool,
+    pub searched_at: Option<Moment>,
     /// The one carrier that it began with.
     pub carrier: Option<LinkId>,
 }

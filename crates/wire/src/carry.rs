@@ -125,6 +125,16 @@ impl Request {
         Self { path, asker, wanted, is_urgent, is_wide, subscribes, turn, rank: u8::MAX, body }
     }
 
+    /// The same request, for a carrier without a courier to pass on by all its links.
+    pub fn into_search(self) -> Self {
+        Self { is_urgent: true, subscribes: true, is_wide: false, ..self }
+    }
+
+    /// Whether it is [such a one](Self::into_search). No other urgent request subscribes.
+    pub fn is_search(&self) -> bool {
+        self.is_urgent && self.subscribes
+    }
+
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let (path, asker) = (read_path(reader)?, reader.u64()?);
         let wanted = BuilderSet::from_le_bytes(reader.array()?);

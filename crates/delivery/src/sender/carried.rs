@@ -21,6 +21,8 @@ pub(super) const RETRY_BYTES: [(u64, u64); 2] = [(16 << 10, 128 << 10), (128 << 
 pub(super) const QUESTIONS: (u64, u64) = (2_000, 512);
 /// A request with more renewals than this goes behind all else, and a builder that is behind may skip it.
 const FEW_RENEWALS: usize = 8;
+/// If more payments than this seem lost, each builder is asked separately. The one that lost them must not pass the questions on.
+const FEW_LOST: usize = 16;
 /// The attempts that a new carrier is tried for.
 const TRIED_ON_NEW_LINK: usize = 512;
 
@@ -30,6 +32,21 @@ const TRIED_ON_NEW_LINK: usize = 512;
 pub(super) struct Asker {
     pub id: u64,
     pub parcels: usize,
+}
+
+/// Why builders are asked about a parcel, the most pressing first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Doubt {
+    /// It is urgent, or may have been lost on its way to most builders.
+    Grave,
+    /// Only a few have yet to answer. One that stalls brings such a question about every payment.
+    Slight,
+    /// Their answers are to be renewed.
+    Renewal,
+}
+
+impl Doubt {
+    pub const ALL: [Self; 3] = [Self::Grave, Self::Slight, Self::Renewal];
 }
 
 impl Sender {
@@ -59,6 +76,7 @@ impl Sender {
             send(&request, &self.neighbours.for_package(cx.routes), budget, cx);
         } else {
             request.subscribes = !request.is_urgent;
+            self.neighbours.note_payment(cx.now);
             return carrier.filter(|link| send(&request, &[*link], budget, cx));
         }
         None
@@ -112,8 +130,15 @@ impl Sender {
 
     pub(super) fn ask_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
         let Parcel { is_new, is_urgent, answers, .. } = &*self.parcels[&id];
-        let is_renewal = !is_new && !is_urgent && builders & answers.given & !answers.holding == 0;
-        add(&mut self.asking, (is_renewal, id), builders);
+        let doubt = match builders & answers.given & !answers.holding {
+            _ if *is_urgent => Doubt::Grave,
+            0 if !is_new => Doubt::Renewal,
+            _ if 2 * answers.given.count_ones() >= self.builders.others.count_ones() => {
+                Doubt::Slight
+            }
+            _ => Doubt::Grave,
+        };
+        add(&mut self.asking, (doubt, id), builders);
     }
 
     pub(super) fn resend_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
@@ -163,39 +188,44 @@ impl Sender {
     fn send_questions(&mut self, cx: &mut Context<'_>) {
         // Slow answers mean busy builders, so fewer are asked for.
         let price = if self.is_slow() { 4 } else { 1 };
-        let mut lots: [Vec<_>; 3] = Default::default();
+        let mut lots: [Vec<_>; 4] = Default::default();
         while self.questions.solvent_at() <= cx.now
-            && let Some(((is_renewal, id), wanted)) = self.asking.pop(|_, _| 1)
+            && let Some(((doubt, id), wanted)) = self.asking.pop(|_, _| 1)
         {
             let parcel = &self.parcels[&id];
             if let Some(question) = Question::new(parcel.carried_id(), &parcel.contents.txs) {
                 self.questions.spend(price * question.names.len() as u64, cx.now);
-                let kind = if is_renewal { 2 } else { usize::from(parcel.is_package) };
+                let kind = if parcel.is_package { 3 } else { doubt as usize };
                 lots[kind].push((id, wanted, question));
             } else {
                 self.resend_by_carrier(id, wanted);
             }
         }
-        let [mut payments, packages, mut renewals] = lots;
+        let [mut lost, mut payments, mut renewals, packages] = lots;
+        if lost.len() <= FEW_LOST || self.is_slow() {
+            payments.splice(..0, lost.drain(..));
+        }
         if renewals.len() <= FEW_RENEWALS {
             payments.append(&mut renewals);
         }
-        self.send_lots(&payments, u8::MAX, cx);
-        self.send_lots(&packages, u8::MAX, cx);
-        self.send_lots(&renewals, RENEWALS_RANK, cx);
+        let is_wide = self.may_be_split(cx.now);
+        self.send_lots(&lost, (u8::MAX, true), cx);
+        self.send_lots(&payments, (u8::MAX, is_wide), cx);
+        self.send_lots(&packages, (u8::MAX, is_wide), cx);
+        self.send_lots(&renewals, (RENEWALS_RANK, is_wide), cx);
     }
 
     fn send_lots(
         &mut self,
         questions: &[(ParcelId, BuilderSet, Question)],
-        rank: u8,
+        (rank, is_wide): (u8, bool),
         cx: &mut Context<'_>,
     ) {
         for lot in questions.chunks(MAX_ASKED / 2) {
             let asker = lot.iter().fold(0, |_, (id, ..)| self.enrol(*id));
             let wanted = lot.iter().fold(0, |all, (_, wanted, _)| all | wanted);
             let body = Body::Questions(lot.iter().map(|(.., question)| question.clone()).collect());
-            let (is_wide, plain) = (self.may_be_split(cx.now), Request::patient(wanted, body));
+            let plain = Request::patient(wanted, body);
             let request = Request { asker, rank, is_wide, subscribes: true, ..plain };
             let carrier = self.send_by_one(request, cx);
             lot.iter().for_each(|(id, wanted, _)| _ = self.expect(*id, *wanted, carrier, cx.now));
@@ -204,7 +234,7 @@ impl Sender {
     }
 
     /// A parcel, for each of these builders.
-    fn offer(&mut self, id: ParcelId, wanted: BuilderSet) -> Request {
+    pub(super) fn offer(&mut self, id: ParcelId, wanted: BuilderSet) -> Request {
         let (asker, parcel) = (self.enrol(id), &self.parcels[&id]);
         let body = Body::Parcel(parcel.carried_id(), parcel.contents.txs.clone());
         Request {
@@ -252,7 +282,12 @@ fn add<K: Copy + Ord>(queue: &mut FairQueue<K, BuilderSet>, id: K, builders: Bui
 }
 
 /// Returns whether there was a link, and the budget had anything left.
-fn send(request: &Request, links: &[LinkId], budget: &mut Budget, cx: &mut Context<'_>) -> bool {
+pub(super) fn send(
+    request: &Request,
+    links: &[LinkId],
+    budget: &mut Budget,
+    cx: &mut Context<'_>,
+) -> bool {
     let may_send = !links.is_empty() && budget.solvent_at() <= cx.now;
     if may_send {
         budget.spend(links.len() as u64 * request_bytes(&request.body), cx.now);

@@ -5,14 +5,16 @@
 //! |---|---|---|
 //! | At once | the [`Courier`], or three carriers if that lacks links | one carrier, while gossip says nothing of it |
 //! | After each wait | all outbound peers, for the builders that are silent | the same |
+//! | After two, without a courier | a search by all gossip links | the same |
 //! | At last | | the courier, to those builders alone |
 //!
 //! This file takes parcels in and lets them go. `hearing` takes the builders' answers, `steps` has the timers,
-//! `silences` spares slow builders, `carried` makes the requests to carriers, `receipts` tells wallets, and `tallies` ladders.
+//! `silences` spares slow builders, `carried` and `searching` make the requests to carriers, `receipts` tells wallets, and `tallies` ladders.
 
 mod carried;
 mod hearing;
 mod receipts;
+mod searching;
 mod silences;
 mod steps;
 mod tallies;
@@ -30,8 +32,9 @@ use ferro_wire::heartbeat::Nonce;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::carried::{Asker, FIRST_BYTES, QUESTIONS, RETRY_BYTES};
+use self::carried::{Asker, Doubt, FIRST_BYTES, QUESTIONS, RETRY_BYTES};
 pub use self::receipts::{BuilderRefusal, News, Receipts};
+use self::searching::VAIN_SEARCHES;
 use self::silences::Silences;
 use self::steps::{DOUBTFUL_PAYMENTS, LEAST_WAITS, Timers};
 use self::tallies::Tallies;
@@ -67,7 +70,7 @@ pub(crate) struct Sender {
     /// The parcels that builders have given notice of.
     noticed: BTreeMap<ParcelId, BuilderSet>,
     /// What waits for a carrier: questions, by whether they are renewals, and parcels that builders lack.
-    asking: FairQueue<(bool, ParcelId), BuilderSet>,
+    asking: FairQueue<(Doubt, ParcelId), BuilderSet>,
     lacked: [[FairQueue<ParcelId, BuilderSet>; 2]; Prospect::ALL.len()],
     timers: Timers,
     silences: Silences,
@@ -80,6 +83,7 @@ pub(crate) struct Sender {
     retries: [[Budget; 2]; Prospect::ALL.len()],
     questions: Budget,
     doubtful_payments: Budget,
+    searches: Budget,
     /// A member of each package that has lately come in no batch.
     pub lone: Generations<Txid, (), 256>,
     /// The batches whose signatures have been checked.
@@ -147,6 +151,7 @@ impl Sender {
             retries: Prospect::ALL.map(|_| RETRY_BYTES.map(budget)),
             questions: budget(QUESTIONS),
             doubtful_payments: budget(DOUBTFUL_PAYMENTS),
+            searches: budget(VAIN_SEARCHES),
             lone: Generations::default(),
             verified: Generations::default(),
             for_builders: Vec::new(),
@@ -324,7 +329,7 @@ impl Sender {
         self.change_answers(id, std::mem::take);
         self.noticed.remove(&id);
         self.lacked.iter_mut().flatten().for_each(|queue| _ = queue.remove(id));
-        _ = [false, true].map(|is_renewal| self.asking.remove((is_renewal, id)));
+        _ = Doubt::ALL.map(|doubt| self.asking.remove((doubt, id)));
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         parcel.is_told = false;
         self.askers[usize::from(parcel.is_package)].parcels -= usize::from(!parcel.keys.is_empty());

@@ -246,10 +246,12 @@ impl Sender {
                 );
             }
         }
+        let searched_at = attempt.searched_at.filter(|_| attempt.answers_left == 1);
         attempt.answers_left = attempt.answers_left.saturating_sub(1);
         if attempt.silent == 0 {
             self.end_attempt(id);
         }
+        searched_at.into_iter().for_each(|then| self.note_found(then, now));
     }
 
     pub(super) fn end_attempt(&mut self, id: ParcelId) {
@@ -478,7 +480,11 @@ impl Sender {
                 .take_if(|_| !is_blameless)
                 .into_iter()
                 .for_each(|carrier| self.neighbours.note_failure(carrier));
+            if self.parcels[&id].is_new && attempt.retries > 0 && attempt.searched_at.is_none() {
+                attempt.searched_at = self.search(id, missing, cx).then_some(now);
+            }
         }
+        let parcel = &self.parcels[&id];
         let unreached = self.builders.unreached(missing, now.earlier_by(UNREACHED));
         if is_unheard && unreached == 0 && attempt.retries == 0 {
             let lag = &mut self.lags[usize::from(is_hurried)];

@@ -5,18 +5,21 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_node::{Call, Submission};
+use ferro_node::{Call, Reply, Settings, Submission};
+use ferro_wire::carry::{Body, Request};
+use ferro_wire::courier::ParcelId;
 use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Salt};
 use ferro_wire::peers::PeerMessage;
 use ferro_wire::{LinkId, Message, Purpose};
 
-use crate::fallback::{payment, run_ms};
+use crate::fallback::{payment, run_ms, send_raw};
 use crate::rig::{Rig, contact, network, push};
 
 const BUILDER: usize = 0;
 const WALLET: usize = 3;
 /// With the honest link, they take all of a node's inbound places.
 const STRANGERS: usize = 99;
+const BUSY_SIGNATURE: Duration = Duration::from_micros(62);
 const DEAF: GossipMessage = GossipMessage::Floor { sat_per_kvb: u64::MAX };
 
 /// Four nodes in a row, each of which has dialled the one before it, and has a crowd of strangers.
@@ -29,17 +32,29 @@ struct Row {
 impl Row {
     /// The builder takes this long for each signature.
     fn new(signature_time: Duration) -> Self {
+        Self::dialled(signature_time, [&[], &[0], &[1], &[2]])
+    }
+
+    /// Each node has dialled these instead.
+    fn dialled(signature_time: Duration, dials: [&[usize]; WALLET + 1]) -> Self {
+        let mut row = Self::with(dials, |settings| {
+            if settings.builder_secret.is_some() && !signature_time.is_zero() {
+                settings.chain.signature_extra_hashes = 128;
+            }
+        });
+        row.rig.hosts[BUILDER].signature_time = signature_time;
+        row
+    }
+
+    fn with(dials: [&[usize]; WALLET + 1], change: impl Fn(&mut Settings)) -> Self {
         let mut settings = network(1, WALLET, 1_000_000, false);
-        for (host, settings) in settings.iter_mut().enumerate() {
+        for (settings, dials) in settings.iter_mut().zip(dials) {
             (settings.peers.outbound, settings.peers.bootstrap) = (0, Vec::new());
-            settings.peers.addnode = host.checked_sub(1).map(contact).into_iter().collect();
-        }
-        if !signature_time.is_zero() {
-            settings[BUILDER].chain.signature_extra_hashes = 128;
+            settings.peers.addnode = dials.iter().copied().map(contact).collect();
+            change(settings);
         }
         let mut rig = Rig::new(settings, 1);
-        (rig.delay, rig.hosts[BUILDER].signature_time) =
-            (Duration::from_millis(30), signature_time);
+        rig.delay = Duration::from_millis(30);
         run_ms(&mut rig, 30_000);
         let greeting = || [GossipMessage::Open(Salt(0)), DEAF].map(Message::from);
         let mut join = |host| rig.say_as_stranger(host, Purpose::Gossip, greeting());
@@ -209,21 +224,76 @@ fn strangers_who_fetch_all_that_a_relay_will_serve_do_not_keep_back_a_rescue_s_p
 }
 
 /// The builder checks 16,000 signatures a second, and its strangers bring more. So it takes about 50 payments a
-/// second from the relay. The junk there is 300 a second, or has the shape of a rescue with 30 inputs.
+/// second from the relay. The junk at `host` outbids a rescue with as many inputs.
+fn busy_builder(host: usize, inputs: usize, per_step: usize) -> impl FnMut(&mut Row) {
+    move |row| {
+        // A stranger with too long a queue would lose its link.
+        let queued_bytes = row.rig.node(BUILDER).intake().queued_bytes();
+        for _ in (0..6).filter(|_| queued_bytes < 2_500_000) {
+            let wide = row.spend(30).fee_sat(2_500).build();
+            row.feed(BUILDER, &[wide]);
+        }
+        for _ in 0..per_step {
+            let junk = row.spend(inputs).fee_sat(9_000 * inputs as u64).build();
+            row.feed(host, &[junk]);
+        }
+    }
+}
+
+/// The junk is 300 a second, or has the shape of a rescue with 30 inputs.
 #[test]
 fn junk_that_outbids_a_rescue_before_a_busy_builder_does_not_hold_it() {
     for (host, inputs, per_step) in [(1, 1, 3), (WALLET, 1, 3), (1, 30, 1)] {
-        let mut row = Row::new(Duration::from_micros(62));
+        let mut row = Row::new(BUSY_SIGNATURE);
         let rescue = row.spend(inputs).fee_sat(2_000 * inputs as u64).build();
-        row.assert_crosses(&[rescue], (5_000, 1_000), |row| {
-            for _ in 0..6 {
-                let wide = row.spend(30).fee_sat(2_500).build();
-                row.feed(BUILDER, &[wide]);
-            }
-            for _ in 0..per_step {
-                let junk = row.spend(inputs).fee_sat(9_000 * inputs as u64).build();
-                row.feed(host, &[junk]);
-            }
-        });
+        row.assert_crosses(&[rescue], (5_000, 1_000), busy_builder(host, inputs, per_step));
+    }
+}
+
+/// In each, the builder's side has dialled some link of the row.
+const OFF_THE_ROUTES: [[&[usize]; WALLET + 1]; 2] =
+    [[&[1], &[2], &[3], &[]], [&[], &[0], &[1, 3], &[]]];
+
+#[test]
+fn junk_does_not_hold_a_rescue_whose_outbound_links_lead_to_no_builder() {
+    for (dials, is_package) in OFF_THE_ROUTES.into_iter().zip([false, true]) {
+        let mut row = Row::dialled(BUSY_SIGNATURE, dials);
+        let rescue = with_child(payment(0, 2_000), 2_000);
+        let attack = busy_builder(1, 1, 3);
+        row.assert_crosses(&rescue[..=usize::from(is_package)], (5_000, 10_000), attack);
+    }
+}
+
+#[test]
+fn strangers_searches_do_not_stop_an_honest_one() {
+    let mut row = Row::dialled(BUSY_SIGNATURE, OFF_THE_ROUTES[0]);
+    let mut attack = busy_builder(1, 1, 3);
+    row.assert_crosses(&[payment(0, 2_000)], (5_000, 10_000), |row| {
+        attack(row);
+        let junk = [row.spend(1).fee_sat(9_000).build()];
+        let search = Request::urgent(1, Body::Parcel(ParcelId::BEST, junk.into())).into_search();
+        assert!(row.rig.say_on(1, row.crowds[1][0], search));
+    });
+}
+
+#[test]
+fn strangers_are_shown_a_payment_only_off_the_routes_and_if_privacy_does_not_come_first() {
+    let on_the_routes = [&[][..], &[0], &[1], &[2]];
+    for (dials, is_allowed, expected) in [
+        (on_the_routes, true, 0),
+        (OFF_THE_ROUTES[0], false, 0),
+        (OFF_THE_ROUTES[0], true, STRANGERS),
+    ] {
+        let mut row = Row::with(dials, |settings| settings.courier.when_gossip_fails = is_allowed);
+        row.rig.to_strangers = Some(Vec::new());
+        send_raw(&mut row.rig, WALLET, &payment(0, 2_000));
+        run_ms(&mut row.rig, 6_000);
+        let heard = row.rig.to_strangers.take().unwrap();
+        let shown = heard.iter().filter(|it| matches!(it, ((WALLET, _), Message::Carry(_))));
+        assert_eq!(shown.count(), expected);
+        let status = row.rig.ask(WALLET, Call::PackageStatus(payment(0, 2_000).txid()));
+        assert!(
+            matches!(status, Reply::PackageStatus(Some(it)) if it.builders.holding == usize::from(is_allowed))
+        );
     }
 }

@@ -26,8 +26,12 @@ struct Star {
 
 impl Star {
     fn new(builders: usize, has_courier: bool) -> Self {
+        Self::ticking(builders, has_courier, 500)
+    }
+
+    fn ticking(builders: usize, has_courier: bool, gossip_tick_ms: u64) -> Self {
         let (mut settings, wallet) = (network(builders, 5, 1_000_000, true), builders + 4);
-        settings.iter_mut().for_each(|settings| settings.gossip.tick_ms = 500);
+        settings.iter_mut().for_each(|settings| settings.gossip.tick_ms = gossip_tick_ms);
         let own = &mut settings[wallet];
         (own.peers.bootstrap, own.peers.addnode) =
             (Vec::new(), (builders..wallet).map(contact).collect());
@@ -271,7 +275,6 @@ fn payments_go_straight_to_the_one_builder_that_is_left_once_some_have_failed() 
 }
 
 #[test]
-#[should_panic(expected = "known bug rush-under-attack-makes-payments-late")]
 fn most_of_a_burst_gets_past_any_one_builder_that_stalls() {
     for stalled in 0..3 {
         let mut star = Star::new(3, false);
@@ -280,8 +283,30 @@ fn most_of_a_burst_gets_past_any_one_builder_that_stalls() {
         run_ms(&mut star.rig, 300);
         let passed_on = |builder| star.rig.node(builder).delivery().stats().passed_on;
         let count: u64 = (0..star.builders).map(passed_on).sum();
-        assert!(count > 500, "known bug rush-under-attack-makes-payments-late: {count} got past");
+        assert!(count > 500, "{count} got past");
     }
+}
+
+/// The busiest relay's part of a burst is 5,000 payments in two seconds. A flood leaves the builders no time for gossip.
+#[test]
+fn a_burst_reaches_the_other_builders_in_time_whichever_one_stalls() {
+    const BUILDERS: usize = 4;
+    let late = |stalled: usize| {
+        let mut star = Star::ticking(BUILDERS, true, 60_000);
+        star.rig.hosts[stalled].is_paused = true;
+        let txs = Vec::from_iter((0..5_000).map(|coin| payment(coin, 5_000)));
+        let mut late = 0;
+        for step in 0..120_usize {
+            let sent_at =
+                |step: Option<usize>| step.and_then(|it| txs.chunks(250).nth(it)).unwrap_or(&[]);
+            sent_at(Some(step)).iter().for_each(|tx| send_raw(&mut star.rig, star.wallet, tx));
+            run_ms(&mut star.rig, 100);
+            let is_late = |tx: &&Tx| star.holders_after(0, tx) < BUILDERS - 1;
+            late += sent_at(step.checked_sub(99)).iter().filter(is_late).count();
+        }
+        late
+    };
+    assert_eq!(std::array::from_fn(late), [0; BUILDERS], "payments took over ten seconds");
 }
 
 #[test]
