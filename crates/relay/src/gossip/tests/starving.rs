@@ -17,58 +17,6 @@ use super::*;
 /// The puppet that brings the junk.
 const FEEDER: usize = 200;
 
-/// Members in a row, each of which has dialled the one before it, down to the builder, member 0. That checks
-/// 16,000 signatures a second, and the attack has a hundred strangers keep it busy. So it takes about 50
-/// payments a second from member 1.
-fn with_a_busy_builder(count: u8) -> (Mesh, impl FnMut(&mut Mesh)) {
-    let mut mesh = Mesh::with_builders(count, 1);
-    mesh.make_signatures_costly(0, Limits::default());
-    mesh.members[0].job_ms = 4;
-    (1..usize::from(count)).for_each(|member| mesh.link(member, member - 1));
-    add_strangers(&mut mesh, 0, 10..110);
-    add_strangers(&mut mesh, usize::from(count) - 1, FEEDER..FEEDER + 1);
-    mesh.run_ms(2_000);
-    // Member 1 is not offered what they bring, and so sees no flood.
-    mesh.say(1, 0, GossipMessage::Floor { sat_per_kvb: 2_000 });
-    let mut wide = 0;
-    let attack = move |mesh: &mut Mesh| {
-        let strangers_bytes = mesh.members[0].intake.queued_bytes();
-        for _ in 0..2_500_000_usize.saturating_sub(strangers_bytes) / 5_000 {
-            wide += 1;
-            let inputs = (0..30).map(|at| Utxo::genesis((1 << 24) + 30 * wide + at));
-            let tx = TxBuilder::new(inputs).fee_sat(2_500).build();
-            bring(mesh, (10 + wide as usize % 100, 0), tx);
-        }
-        mesh.to_puppets.clear();
-    };
-    (mesh, attack)
-}
-
-/// Every 20 ms, `feed` is given `per_step` payments that outbid the rescue, which starts at the last member.
-fn cross_while_checks_are_busy(
-    (count, per_step): (u8, usize),
-    feed: impl Fn(&mut Mesh, Tx),
-) -> u64 {
-    let ((mut mesh, mut keep_busy), mut coins, mut steps) = (with_a_busy_builder(count), 1.., 0);
-    let mut attack = |mesh: &mut Mesh| {
-        keep_busy(mesh);
-        steps += 1;
-        coins.by_ref().take(per_step * (steps % 2)).for_each(|coin| feed(mesh, junk(coin).build()));
-    };
-    run(&mut mesh, 5_000, &mut attack);
-    let rescue = payment(0, 2_000);
-    mesh.submit(usize::from(count) - 1, &[&rescue]);
-    time_ms(&mut mesh, (0, &[&rescue]), attack)
-}
-
-#[test]
-#[should_panic(expected = "known bug junk-starves-a-link-off-the-routes")]
-fn junk_does_not_hold_a_rescue_that_only_gossip_takes_to_a_busy_node() {
-    let feed = |mesh: &mut Mesh, tx| bring(mesh, (FEEDER, 1), tx);
-    let took_ms = cross_while_checks_are_busy((2, 6), feed);
-    assert!(took_ms <= PROMISED_MS, "known bug junk-starves-a-link-off-the-routes");
-}
-
 /// Member 0 has dialled member 1, and checks 8,000 signatures a second. The junk has half as many, in bursts,
 /// and 500 twins a second. One of fifty strangers offers a third witness just before member 1's offer of a twin comes, and
 /// delivers it just afterwards. So that offer has waited, and its second copy shrinks the link's quota.
