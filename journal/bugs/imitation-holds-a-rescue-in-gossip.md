@@ -30,3 +30,11 @@ Whatever its rule, one of them is last, and half are in the later half. 10,201 p
 A third node multiplies that by 101, which is enough for the smallest payment. Taking fewer strangers, or serving them last, does the same to the honest link, which is a stranger's too.
 
 Another order could shorten the wait in one test, as an earlier one did (10.5 s), but the attacker then imitates what that order prefers. Only a path around those nodes helps, and that is the courier.
+
+We checked that argument for evidence which an attacker cannot imitate, and found none.
+
+- **The builders' signed refusals** name each piece of junk only after it has crossed the link. A new identity with a new coin has no record.
+- **Fees that a link has brought, or its age,** can be bought once and then used for one attack. The honest link may be new and have brought nothing.
+- **Sending names before packages** would cut the bytes by a hundred or so. A third node undoes that, and the junk need not be refused at all: the same flood works if the builders take it, at the price of its fees.
+
+[Searches](../searches.md) do not change it, since they too come by one link at the second node.

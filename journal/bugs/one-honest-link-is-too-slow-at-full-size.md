@@ -27,6 +27,11 @@ however well it learns whom to dial, and the tree is given.
 No message is faster than its links. A random tree of 12,000 nodes has paths of about 140 links, which is 11 s at 80 ms each, and the promise's premise even allows one chain of 12,000.
 The test's path takes at most 15 s, of which 11.1 s are that delay.
 
+We checked whether a node could get more honest links than the premise gives it. Its inbound ones are already in the tree, and gossip uses them in both directions. An honest neighbour could name its own neighbours, but a dial to one of those is one more outbound link,
+and the premise lets the attacker cut it. Since the courier's dials are cut, the attacker has that power. The argument therefore stands, and needs no estimate: a chain of 126 links of 80 ms meets the premise, and takes over ten seconds.
+
+The premise also allows two nodes whose honest links lead only to each other. Without a courier nothing leaves them at all.
+
 ## Tried
 
 [Eager relay](../eager-relay.md) removed nearly everything but the links' delay. Replacing silent peers does not help, since each new link is hostile too.

@@ -19,6 +19,19 @@ If one child of a package outbids its conflict only with the fee of a sibling or
 
 Gossip carries chunks, and a replacement counts only the fees of what is new. Only [the last link to a builder](gossip-overtakes-a-parcel.md) keeps a light package together.
 
+## Why no fix is possible
+
+Let child A pay well, and child B outbid a rival only with A's fee. Anyone who sees the package can hand a builder the parent and A. That is a valid package which conflicts with nothing, so promise 3 says that the builder must take it.
+To take B afterwards would raise the pool's fees by less than B's relay costs, or lower them, which promise 2 forbids. The builder cannot wait for B either, since it may not exist.
+
+We checked three ways round that.
+
+- **Count A's fee again when B comes.** Promise 2 holds for each replacement, and this one brings no new fee. An attacker could use one A for any number of them.
+- **Hold back what gossip brings, so that the whole package comes first.** A delay long enough for the slowest honest way uses up the ten seconds. And whoever can sign A, or has seen it in an earlier package, can be earlier still.
+- **Have honest relays keep the package whole.** That alone is possible, but the argument needs no honest relay: promise 3 allows hostile outbound peers, and a node without a courier must show them the package. It was also tried, as below.
+
+So the argument stands. Only the form with no attacker could be narrowed.
+
 ## Tried
 
 Keeping such a package together on every link was built. It let a counterparty spread a cheap rival behind a paying sibling to every pool, where it used to reach only those that it was handed to.

@@ -1,22 +1,15 @@
 # rush-under-attack-makes-payments-late
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the hostile benchmark, alternated with 33d1d67
 - **Cases:** none
-- **Tests:** `most_of_a_burst_gets_past_any_one_builder_that_stalls`
-
-## Known issue
-
-While builders are flooded and short of CPU, a burst of traffic during a reorganization can make up to 1% of payments by `sendrawtransaction` take over ten seconds. Use `submitpackage` for anything with a deadline.
-
-## Conditions
-
-While builders are flooded and short of CPU, a rush of full blocks or a reorganization can make a well-paying `sendrawtransaction` from a busy node take over ten seconds: 1% to 4% of those timed in `ferro bench --hostile`, which then fails its gates. It did in two of the last three runs, and in none of three at 33d1d67. Use `submitpackage` for anything with a deadline, though a builder that is very short of CPU can make that late too.
+- **Tests:** `a_burst_reaches_the_other_builders_in_time_whichever_one_stalls`, `most_of_a_burst_gets_past_any_one_builder_that_stalls`
 
 ## How it showed
 
+While builders were flooded and short of CPU, a rush of full blocks or a reorganization made 1% to 4% of the timed payments in `ferro bench --hostile` take over ten seconds.
 In [runs alternated with 33d1d67](../runs/cost-of-the-fixes.md), that had 0, 0 and 1 late, and the latest build had 8, 6 and 0, of about 800. No rescue was late in any. At 4703fcf it was 16, 0 and 0 against 16, 16 and 35, and two rescues by `sendrawtransaction` were late in the last. On the final code it was 0, 0 and 0 against 6, 0 and 10, and no rescue.
 
 ## Cause
@@ -61,9 +54,22 @@ The flooded builder then has less CPU than the traffic needs, and reads what the
 
 [Another trace](../late-payments.md) found that builders read each other's payments in the rescues' class of work. With that and six smaller causes mended, one whole run of two had 5 of 707 late. After one more fix, three runs had none, which is too few to call it cured.
 
-The slowest that were traced had waited twice: at the flooded builder, by which all of their node's payments entered, and again at the others. The open test shows that dependence on one builder. Only the benchmark shows the ten seconds.
+The slowest that were traced had waited twice: at the flooded builder, by which all of their node's payments entered, and again at the others.
 
-## Left to try
+## Fix
 
-- Spread a node's burst over the builders that have lately signed for it.
-- Pass payments on in batches. Reading each as a message of its own is a quarter of its cost.
+A new test shows the ten seconds with whole nodes. A relay sends 5,000 payments in two seconds, one of four builders stalls, and gossip brings the builders nothing. It counts what the other three lack after ten seconds.
+
+| Change | Late, as each builder stalls in turn |
+|---|---|
+| None | 0, 1,268, 0, 0 |
+| [A burst is spread](../../crates/delivery/src/neighbours.rs): beyond 512 payments a second, each 128 enter by the next builder | 0, 388, 0, 420 |
+| And [questions go first](../../crates/delivery/src/sender/carried.rs) if most builders have not answered for their payment | 0, 0, 0, 0 |
+
+We had expected the first to be enough. But the stalled builder also owed an answer for each of the other payments. Those questions used up the node's 2,000 a second, and it did not learn what the rest lacked.
+
+The benchmark had stopped showing the bug at will before this, so it cannot prove the fix. A builder that lacks the CPU for the payments themselves is still late: that is the limit [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md).
+
+## Cost
+
+By reasoning, a builder that stalls now delays a part of every large burst by some seconds, and not all of a few. The node then takes another carrier, which is one more chance for a spy. Nothing changes below 512 payments a second but the order of questions.

@@ -9,11 +9,11 @@
 
 ## Known issue
 
-After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 19 s to reach the other side's builders. Leave a margin before a deadline.
+After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 22 s to reach the other side's builders. Leave a margin before a deadline.
 
 ## Conditions
 
-When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 19 s was simulated. What the other side has confirmed crosses in the order of its blocks unless a courier brings it, so a high fee may not help a payment. Nothing is lost, so leave a margin before a deadline.
+When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 22 s was simulated. What the other side has confirmed crosses in the order of its blocks unless a courier brings it, so a high fee may not help a payment. Nothing is lost, so leave a margin before a deadline.
 
 ## Cause
 
@@ -39,6 +39,14 @@ Then we had a node ask for the start of each rival block before the rest of any,
 
 Dear payments came sooner, but just as many were late. With slightly different traffic the last rescue came later in both cases: 19.4 and 20.5 s against 18.7. It was not kept.
 
+## Traced again
+
+The test now has 3,845 of 18,397 late, and the last takes 22.3 s. At 5c6418f6 that was 3,821 and 33.9 s. The figures above are older. Every rescue that waited for the healing arrived within 6.1 s in the run that we traced.
+
+- **The test is within a second of what no program could do.** At the healing one builder lacks 5.2 MB, which is 8.4 s of its link if each byte comes once and nothing else does. Its dials take most of a second more, and new traffic goes on. A fifth more of partition would pass ten seconds.
+- **The relays take the room.** In the first 12 s that builder got 1.7 MB of blocks, and the relay on its side 6.9 MB. Gossip delivered more than all blocks did: 21.7 MB against 18.5.
+- **So we made relays yield more.** A relay gets 640 KiB a second while a builder fetches, which is all of a link in this thinned test. With 32 KiB, 4,052 were late and the last took 20.2 s. With 8 KiB it was 3,804 and 18.7 s. That is no cure, and was not kept.
+
 ## Left to try
 
-Find what holds those 82 past ten seconds whatever the order. Only with that cured could asking for the starts first bring them in time.
+Have each node give a builder its bytes before any relay's, in gossip as well as in blocks, and bring it each transaction by one way only. That could move the bound toward the two minutes at which the links are full, but not remove it.

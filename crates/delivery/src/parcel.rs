@@ -71,6 +71,8 @@ pub(crate) struct Attempt {
     /// Those that owe one, and those that have been sent the parcel again for saying that they lack it.
     pub silent: BuilderSet,
     pub resent: BuilderSet,
+    /// Those that a rescue has had its first retry for.
+    pub retried: BuilderSet,
     /// How many more answers make most of them.
     pub answers_left: u32,
     pub began_at: Moment,

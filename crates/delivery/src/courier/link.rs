@@ -23,6 +23,8 @@ const SILENCE_ON_REPEATS: Duration = Duration::from_secs(5);
 /// A builder that owes answers and is silent for this long is dialled afresh. So is one that answers others, and
 /// leaves the best offer for twice as long.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// An answer that takes this long has stood in a queue.
+const QUEUED: Duration = Duration::from_millis(700);
 /// First offers go in batches once this many are unanswered. A flooded builder reads a stranger's short messages
 /// soonest, and those then earn the link its credit.
 const UNBATCHED: usize = 4;
@@ -57,6 +59,8 @@ pub(super) struct Link {
     was_slow: bool,
     /// How long the last answer took. A path that is known to be slow is given twice that, since a dial would only slow it more.
     lag: Duration,
+    /// When that answer came.
+    answered_at: Moment,
 }
 
 #[derive(Debug, Default)]
@@ -95,6 +99,7 @@ impl Link {
             is_second_try,
             was_slow: false,
             lag: Duration::ZERO,
+            answered_at: Moment::START,
         }
     }
 
@@ -118,6 +123,11 @@ impl Link {
     /// Whether a first offer would probably be read late.
     pub fn is_slow(&self, now: Moment) -> bool {
         self.was_slow || !self.is_up() || self.is_silent(now)
+    }
+
+    /// Whether answers come, but late. That shows an overload, and not a cut.
+    pub fn is_lagging(&self, now: Moment) -> bool {
+        self.lag >= QUEUED && now < self.answered_at + SILENCE_ON_REPEATS + self.lag
     }
 
     /// Whether answers are overdue.
@@ -267,7 +277,7 @@ impl Link {
         self.large_offers -= usize::from(request.is_large);
         self.silent_since = now;
         if !request.is_large {
-            self.lag = now - request.sent_at;
+            (self.lag, self.answered_at) = (now - request.sent_at, now);
             self.was_slow = if request.is_first { self.lag > SILENCE } else { self.was_slow };
         }
         self.blocked_at.take_if(|_| request.is_first);

@@ -174,6 +174,11 @@ impl Courier {
         self.routes.iter().filter(is_answering).map(|route| route.bit).sum()
     }
 
+    /// The builders whose answers come, but late.
+    pub(crate) fn lagging(&self, now: Moment) -> BuilderSet {
+        self.routes.iter().filter(|route| route.is_lagging(now)).map(|route| route.bit).sum()
+    }
+
     /// The builders that would probably read a first offer late.
     pub(crate) fn slow(&self, now: Moment) -> BuilderSet {
         self.routes.iter().filter(|route| route.is_slow(now)).map(|route| route.bit).sum()

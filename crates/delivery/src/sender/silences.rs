@@ -60,6 +60,20 @@ impl Silences {
         positions(builders).filter(is_silent).map(bit_of).sum()
     }
 
+    /// The same for rescues alone.
+    pub fn among_for_rescues(&self, builders: BuilderSet) -> BuilderSet {
+        let is_silent = |it: &u16| self.0[usize::from(*it)][FollowUp::Rescue as usize].is_some();
+        positions(builders).filter(is_silent).map(bit_of).sum()
+    }
+
+    /// A builder has answered for a rescue that went both by courier and through carriers.
+    pub fn note_race(&mut self, builder: BuilderSet, have_carriers_won: bool, now: Moment) {
+        let silence = &mut self.0[builder.trailing_zeros() as usize][FollowUp::Rescue as usize];
+        *silence = silence
+            .or(Some(Silence { began_at: now, next_at: now }))
+            .filter(|_| !have_carriers_won);
+    }
+
     pub fn end(&mut self, builders: BuilderSet) {
         positions(builders).for_each(|builder| self.0[usize::from(builder)] = [None; 3]);
     }

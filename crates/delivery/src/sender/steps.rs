@@ -26,6 +26,8 @@ pub(super) const LEAST_WAITS: [Duration; 2] =
     [Duration::from_millis(1_500), Duration::from_millis(800)];
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const SLOW: Duration = Duration::from_millis(1_100);
+/// The longest that a rescue's first retry waits for a builder that is slow by every way.
+const SPARED_FOR: Duration = Duration::from_secs(5);
 /// The payments that go by courier before their time is up, or to builders that do sign for others. Those are
 /// overloaded, and would otherwise be sent all the traffic a second time. Half is kept for new payments.
 pub(super) const DOUBTFUL_PAYMENTS: (u64, u64) = (4, 128);
@@ -227,6 +229,10 @@ impl Sender {
         let took = now - attempt.began_at;
         if !attempt.is_pursued && took <= SLOW {
             self.silences.end(builder);
+        } else if attempt.retried & parcel.direct & builder != 0
+            && self.courier.lagging(now) & builder != 0
+        {
+            self.silences.note_race(builder, carrier.is_some(), now);
         }
         // A retry that works costs little, or a fallen floor would let payments in slowly.
         if attempt.resent == builder && parcel.answers.holding & builder != 0 {
@@ -464,8 +470,12 @@ impl Sender {
             return self.go_on_waiting(id, Attempt { due_at: now + wait, ..attempt }, now);
         }
         let is_unheard = attempt.answers_left > 0;
+        let lagging = self.courier.lagging(now);
         if is_unheard && 2 * missing.count_ones() > expected.count_ones() {
-            self.timers.unanswered_until = now + 2 * ROUND[1];
+            // Hurried gossip and wide requests help against a cut, but feed an overload.
+            if 2 * (missing & !lagging).count_ones() > expected.count_ones() {
+                self.timers.unanswered_until = now + 2 * ROUND[1];
+            }
             let are_unreached = self.builders.unreached(missing, attempt.began_at) == missing;
             // Builders that are known to be slow must be silent for longer, since wide requests cost them more.
             let are_gone = self.builders.unreached(missing, now.earlier_by(UNREACHED)) == missing;
@@ -490,25 +500,38 @@ impl Sender {
             let lag = &mut self.lags[usize::from(is_hurried)];
             *lag = (31 * *lag + wait) / 32;
         }
-        let pursued = match (is_hurried, attempt.retries) {
-            (true, 0) => missing,
-            (true, _) => self.silences.take_turns(missing, FollowUp::Rescue, now),
-            (false, _) => self.silences.take_turns(missing, FollowUp::Patient, now),
+        let pursued = if is_hurried {
+            let may_wait = now < attempt.began_at + SPARED_FOR;
+            let spared = self.silences.among_for_rescues(if may_wait {
+                missing & lagging & direct
+            } else {
+                0
+            });
+            let untried = missing & !attempt.retried;
+            attempt.retried |= missing & !spared;
+            untried & !spared | self.silences.take_turns(missing & !untried, FollowUp::Rescue, now)
+        } else {
+            self.silences.take_turns(missing, FollowUp::Patient, now)
         };
         attempt.is_pursued |= pursued != 0;
         let decided =
             parcel.answers.holding | parcel.answers.refusals.by(|it| it.prospect != Prospect::Good);
         (attempt.retries, attempt.resent) = (attempt.retries.saturating_add(1), 0);
         attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
+        if is_hurried && missing & !attempt.retried != 0 {
+            attempt.due_at = attempt.due_at.min(attempt.began_at + SPARED_FOR);
+        }
         // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
         let is_lost = parcel.is_new && is_unheard && !self.is_slow();
         let is_worth_copies = parcel.is_urgent || unreached != 0 || is_lost;
+        // So would copies for a few that lag, since the others have passed it on to them.
+        let in_line = if parcel.is_urgent || is_unheard { 0 } else { lagging };
         if self.permissions.payments_by_courier
             && missing & self.courier.reach & !parcel.direct != 0
         {
             self.weigh_last_resort(id, &mut attempt, [missing, unreached], now);
         }
-        let worth = if is_worth_copies { pursued } else { 0 };
+        let worth = if is_worth_copies { pursued & !in_line } else { 0 };
         let copied =
             worth & !decided | self.silences.take_turns(worth & decided, FollowUp::Probe, now);
         let is_sent = copied != 0 && self.send_to_all(id, copied, cx);

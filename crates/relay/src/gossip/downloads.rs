@@ -22,6 +22,8 @@ use crate::{CloseReason, Direction};
 const SLOW_TICKS: u64 = 4;
 /// A node counts as behind for this long after a late tick, or after its intake has narrowed a window.
 const STAYS_BEHIND: Duration = Duration::from_secs(2);
+/// For how long a peer's last packages show whether a builder's network is full.
+const SHOWS_FOR: Duration = Duration::from_secs(8);
 /// A tick that is this late shows a stall, and a quarter of it that the node is behind.
 const STALL: Duration = Duration::from_millis(100);
 /// The least to which stalls narrow the windows, and what the first one divides by the square of its length. So a
@@ -31,6 +33,7 @@ const STALLED_BYTES: (u64, u64) = (1 << 10, 2 << 20);
 pub(super) struct Downloads {
     suppliers: BTreeMap<LinkId, Supplier>,
     in_flight: InFlight,
+    is_builder: bool,
     ticks: u64,
     /// No window is wider than this.
     widest_bytes: u64,
@@ -40,11 +43,12 @@ pub(super) struct Downloads {
 }
 
 impl Downloads {
-    pub(super) fn new(settings: Settings, seed: u64) -> Self {
+    pub(super) fn new(is_builder: bool, settings: Settings, seed: u64) -> Self {
         let in_flight = InFlight::new(settings, KeyedHasher::new(seed));
         Self {
             suppliers: BTreeMap::new(),
             in_flight,
+            is_builder,
             ticks: 0,
             widest_bytes: u64::MAX,
             behind_until: Moment::START,
@@ -114,6 +118,16 @@ impl Downloads {
             || self.suppliers[&link].queue.iter().any(is_listed)
     }
 
+    /// Whether this is a builder to which most proven peers deliver late, so that its own network must be full. A relay
+    /// does not conclude that, or a few hostile peers could slow a path through it.
+    fn is_congested(&self, common: &Common, now: Moment) -> bool {
+        let vote = |(link, supplier): (&LinkId, &Supplier)| {
+            let was_late = supplier.window.was_late_since(now.earlier_by(SHOWS_FOR))?;
+            (!common.neighbours[link].is_stranger()).then_some(if was_late { 1 } else { -1 })
+        };
+        self.is_builder && self.suppliers.iter().filter_map(vote).sum::<i32>() > 0
+    }
+
     /// Moves the waits on, at a tick that may itself be late. Returns the links whose offers have been dropped.
     pub(super) fn tick(
         &mut self,
@@ -145,7 +159,8 @@ impl Downloads {
         let (is_behind, is_slow_tick) =
             (now < self.behind_until, self.ticks.is_multiple_of(SLOW_TICKS));
         // An overload makes receipts and peers late too, and a hurry would feed it.
-        let is_hurried = (cx.is_unanswered || self.is_besieged) && !is_behind;
+        let is_hurried =
+            (cx.is_unanswered || self.is_besieged) && !is_behind && !self.is_congested(common, now);
         self.in_flight.is_hurried = is_hurried;
         let counts = is_slow_tick || !is_behind;
         let step = if is_behind && !cx.is_unanswered { period / SLOW_TICKS as u32 } else { period };

@@ -112,7 +112,7 @@ impl Gossip {
                 stats: GossipStats::default(),
             },
             announcer: Announcer::new(is_builder, now),
-            downloads: Downloads::new(settings, rng.random()),
+            downloads: Downloads::new(is_builder, settings, rng.random()),
             serving: Serving::new(now),
             sync: PoolSync::new(now),
             routes: Routes::new(is_builder),

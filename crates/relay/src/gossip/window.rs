@@ -76,6 +76,8 @@ pub(super) struct Window {
     pub(super) widest_bytes: u64,
     quickest_answer: Option<Duration>,
     is_queueing: bool,
+    /// When it last brought packages, and whether those were late.
+    last_heard: Option<(Moment, bool)>,
     slow_until: Moment,
     /// For how long it has owed an answer and given none.
     silence: Duration,
@@ -147,6 +149,12 @@ impl Window {
         self.quickest_answer = Some(known.map_or(took, |quickest| quickest.min(took)));
         self.is_queueing = known.is_some_and(|quickest| took > quickest + QUEUEING);
         self.silence = Duration::ZERO;
+        self.last_heard = Some((now, took >= PATIENCE));
+    }
+
+    /// Whether its last packages were late, if it has brought any since then.
+    pub(super) fn was_late_since(&self, then: Moment) -> Option<bool> {
+        self.last_heard.filter(|(at, _)| *at >= then).map(|(_, was_late)| was_late)
     }
 
     /// Takes the request that the next answer is for. It keeps its room until it is [closed](Self::close).

@@ -51,6 +51,16 @@ fn payments_reach_starved_builders_in_time_from_relays_that_are_not_starved() {
     assert!((9..=56u64).into_par_iter().all(|seed| late(seed) == 0));
 }
 
+/// One builder of six has half the packets that it needs for 15 s. Packages are timed from 30 s after that.
+#[test]
+fn builders_with_twice_the_packets_that_they_need_recover_from_a_squeeze() {
+    let summary =
+        crate::assert_passes("squeeze --nodes 30 --builders 6 --seconds 10 --tx-per-s 10");
+    assert!(
+        summary.eligible > 200 && summary.figures["squeezed_builder_packets_dropped"] > 1_000.0
+    );
+}
+
 /// Pooling the packages that are timed would alone take each builder three times the CPU that it has.
 #[test]
 #[should_panic(expected = "known bug node-too-slow-for-its-own-work")]
