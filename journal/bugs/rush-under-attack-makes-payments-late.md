@@ -64,12 +64,13 @@ A new test shows the ten seconds with whole nodes. A relay sends 5,000 payments 
 |---|---|
 | None | 0, 1,268, 0, 0 |
 | [A burst is spread](../../crates/delivery/src/neighbours.rs): beyond 512 payments a second, each 128 enter by the next builder | 0, 388, 0, 420 |
-| And [questions go first](../../crates/delivery/src/sender/carried.rs) if most builders have not answered for their payment | 0, 0, 0, 0 |
+| And [questions go first](../../crates/delivery/src/sender/carried.rs) if most builders have not answered for their payment | 0, 329, 74, 320 |
+| And over 16 of those go to each builder separately, unless the builders are slow | 0, 0, 0, 0 |
 
-We had expected the first to be enough. But the stalled builder also owed an answer for each of the other payments. Those questions used up the node's 2,000 a second, and it did not learn what the rest lacked.
+We had expected the first to be enough, and then blamed the questions about the stalled builder alone, which used up the node's 2,000 a second. But questions too enter by one builder, and could enter by the stalled one. The last change was not tried without the second.
 
 The benchmark had stopped showing the bug at will before this, so it cannot prove the fix. A builder that lacks the CPU for the payments themselves is still late: that is the limit [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md).
 
 ## Cost
 
-By reasoning, a builder that stalls now delays a part of every large burst by some seconds, and not all of a few. The node then takes another carrier, which is one more chance for a spy. Nothing changes below 512 payments a second but the order of questions.
+By reasoning, a builder that stalls now delays a part of every large burst by some seconds, and not all of a few. The node then takes another carrier, which is one more chance for a spy. Nothing changes below 512 payments a second but those questions.
