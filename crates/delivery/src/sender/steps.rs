@@ -472,19 +472,10 @@ impl Sender {
         let is_unheard = attempt.answers_left > 0;
         let lagging = self.courier.lagging(now);
         if is_unheard && 2 * missing.count_ones() > expected.count_ones() {
-            // Hurried gossip and wide requests help against a cut, but feed an overload.
-            if 2 * (missing & !lagging).count_ones() > expected.count_ones() {
-                self.timers.unanswered_until = now + 2 * ROUND[1];
-            }
-            let are_unreached = self.builders.unreached(missing, attempt.began_at) == missing;
-            // Builders that are known to be slow must be silent for longer, since wide requests cost them more.
-            let are_gone = self.builders.unreached(missing, now.earlier_by(UNREACHED)) == missing;
-            if are_unreached && (are_gone || !self.is_slow()) {
-                self.timers.unreached_until = self.timers.unanswered_until;
-            }
+            let are_unreached = self.note_unanswered([missing, expected], attempt.began_at, now);
             // One that reaches some builders is kept while nothing reaches the others.
             let is_blameless =
-                are_unreached && expected & parcel.answers.given & !attempt.silent != 0;
+                are_unreached && expected & self.parcels[&id].answers.given & !attempt.silent != 0;
             attempt
                 .carrier
                 .take_if(|_| !is_blameless)
@@ -494,33 +485,22 @@ impl Sender {
                 attempt.searched_at = self.search(id, missing, cx).then_some(now);
             }
         }
-        let parcel = &self.parcels[&id];
         let unreached = self.builders.unreached(missing, now.earlier_by(UNREACHED));
         if is_unheard && unreached == 0 && attempt.retries == 0 {
             let lag = &mut self.lags[usize::from(is_hurried)];
             *lag = (31 * *lag + wait) / 32;
         }
+        (attempt.retries, attempt.resent) = (attempt.retries.saturating_add(1), 0);
+        attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
         let pursued = if is_hurried {
-            let may_wait = now < attempt.began_at + SPARED_FOR;
-            let spared = self.silences.among_for_rescues(if may_wait {
-                missing & lagging & direct
-            } else {
-                0
-            });
-            let untried = missing & !attempt.retried;
-            attempt.retried |= missing & !spared;
-            untried & !spared | self.silences.take_turns(missing & !untried, FollowUp::Rescue, now)
+            self.pursue_rescue(&mut attempt, [missing, lagging & direct], now)
         } else {
             self.silences.take_turns(missing, FollowUp::Patient, now)
         };
         attempt.is_pursued |= pursued != 0;
+        let parcel = &self.parcels[&id];
         let decided =
             parcel.answers.holding | parcel.answers.refusals.by(|it| it.prospect != Prospect::Good);
-        (attempt.retries, attempt.resent) = (attempt.retries.saturating_add(1), 0);
-        attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
-        if is_hurried && missing & !attempt.retried != 0 {
-            attempt.due_at = attempt.due_at.min(attempt.began_at + SPARED_FOR);
-        }
         // While builders that carriers do reach are slow, more copies of a payment would only slow them further.
         let is_lost = parcel.is_new && is_unheard && !self.is_slow();
         let is_worth_copies = parcel.is_urgent || unreached != 0 || is_lost;
@@ -537,6 +517,44 @@ impl Sender {
         let is_sent = copied != 0 && self.send_to_all(id, copied, cx);
         self.ask_by_carrier(id, carried & if is_sent { pursued & !copied } else { pursued });
         self.go_on_waiting(id, attempt, now);
+    }
+
+    /// Most of the `expected` builders owe an answer. Returns whether those have signed for nothing else since then either.
+    fn note_unanswered(
+        &mut self,
+        [missing, expected]: [BuilderSet; 2],
+        since: Moment,
+        now: Moment,
+    ) -> bool {
+        // Hurried gossip and wide requests help against a cut, but feed an overload.
+        if 2 * (missing & !self.courier.lagging(now)).count_ones() > expected.count_ones() {
+            self.timers.unanswered_until = now + 2 * ROUND[1];
+        }
+        let are_unreached = self.builders.unreached(missing, since) == missing;
+        // Builders that are known to be slow must be silent for longer, since wide requests cost them more.
+        let are_gone = self.builders.unreached(missing, now.earlier_by(UNREACHED)) == missing;
+        if are_unreached && (are_gone || !self.is_slow()) {
+            self.timers.unreached_until = self.timers.unanswered_until;
+        }
+        are_unreached
+    }
+
+    /// Those of the `missing` builders that a new rescue is sent to again now. Each gets one retry for sure, but that
+    /// waits while the builder is `lagging` and carriers have been no quicker.
+    fn pursue_rescue(
+        &mut self,
+        attempt: &mut Attempt,
+        [missing, lagging]: [BuilderSet; 2],
+        now: Moment,
+    ) -> BuilderSet {
+        let (untried, latest) = (missing & !attempt.retried, attempt.began_at + SPARED_FOR);
+        let spared =
+            self.silences.among_for_rescues(if now < latest { untried & lagging } else { 0 });
+        if spared != 0 {
+            attempt.due_at = attempt.due_at.min(latest);
+        }
+        attempt.retried |= untried & !spared;
+        untried & !spared | self.silences.take_turns(missing & !untried, FollowUp::Rescue, now)
     }
 
     fn go_on_waiting(&mut self, id: ParcelId, attempt: Attempt, now: Moment) {
