@@ -4,6 +4,7 @@
 //! its serial. A router gives each call the highest that it knows. A call that a record with a higher index
 //! bears on is void, so one that was held up on its way undoes nothing that its client has done since.
 
+use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 
 use ferro_chain::Tx;
@@ -42,12 +43,15 @@ pub(super) struct Sequencer {
     /// The indices of the latest routed calls that came in batches, and the same in order.
     batched: BTreeSet<(BatchId, u64)>,
     batched_in_order: VecDeque<(BatchId, u64)>,
+    /// Whether the call that is being judged repeats a later one. Its batch must not take that record for its own.
+    repeats_later: Cell<bool>,
 }
 
 /// A call's position, at the moment when it is judged.
 pub(super) struct Horizon<'a> {
     position: Position,
     batched: &'a BTreeSet<(BatchId, u64)>,
+    repeats_later: &'a Cell<bool>,
     /// The highest index that a record can have by now.
     highest: u64,
     is_member: bool,
@@ -113,7 +117,8 @@ impl Sequencer {
 
     /// The call at `position` is saving a record with this index.
     pub fn note_index(&mut self, position: Position, index: u64) {
-        let Some(batch) = position.routing.and(position.batch) else { return };
+        let batch = position.routing.and(position.batch);
+        let Some(batch) = batch.filter(|_| !self.repeats_later.get()) else { return };
         self.batched.insert((batch, index));
         self.batched_in_order.push_back((batch, index));
         if self.batched_in_order.len() > MAX_BATCHED {
@@ -124,7 +129,9 @@ impl Sequencer {
     pub fn horizon(&self, position: Position, reconciler: &Reconciler) -> Horizon<'_> {
         let records = &reconciler.records;
         let (highest, is_member) = (records.highest_index(), records.catalog.is_of_member());
-        Horizon { position, batched: &self.batched, highest, is_member }
+        let Self { batched, repeats_later, .. } = self;
+        repeats_later.set(false);
+        Horizon { position, batched, repeats_later, highest, is_member }
     }
 }
 
@@ -165,6 +172,7 @@ impl Horizon<'_> {
             let has_ended = lateness != Lateness::WouldEndLater;
             return Err(Reply::Void { committed: self.highest, has_ended }.into());
         }
+        self.repeats_later.set(survey.is_copy_later);
         let mut relations = survey.relations(catalog);
         if self.is_member {
             let repeated = reconciler.records.repeat_of(record)?;

@@ -38,3 +38,15 @@ fn a_repeat_at_a_leader_that_lacks_the_block_confirms_no_other_rung() {
     assert!(events.iter().any(|event| matches!(event.kind, EventKind::Confirmed { .. })));
     assert!(!events.iter().any(|event| matches!(event.kind, EventKind::Revived)), "{events:?}");
 }
+
+#[test]
+fn a_late_batch_does_not_abandon_what_a_later_call_has_saved() {
+    let (mut group, tx) = (Group::new(21), spend(Utxo::genesis(1), 1_000));
+    let after = group.rig.node(group.roles()[0]).committed();
+    assert!(group.submit(&tx));
+    for call in [package(&tx), Call::Abandon(tx.txid())] {
+        let routed = Call::Routed(Routing { after, is_parked: false }, call.into());
+        group.call_leader(Call::Batched(ferro_node::BatchId(1), routed.into()));
+    }
+    assert_eq!(group.state(group.roles()[0], &tx), Some(PackageState::Pooled));
+}
