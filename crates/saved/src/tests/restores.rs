@@ -38,3 +38,21 @@ fn a_restore_never_offers_the_remainder_of_a_record_that_it_finds_abandoned() {
     rig.restore(&[newer, older].concat());
     assert!(!rig.pool.contains(&parent.txid()));
 }
+
+#[test]
+#[should_panic(expected = "known bug backup-at-a-bump-offers-the-beaten-parent")]
+fn a_backup_at_the_reply_to_a_bump_offers_no_beaten_parent() {
+    let [parent, bump] = [2_000, 30_000].map(|fee_sat| spend(&[coin(0)], fee_sat).build());
+    let child = spend(&[Utxo::of(&parent, 0)], 20_000).build();
+    let (mut home, mut new) = (rig(), rig());
+    [&parent, &child].into_iter().for_each(|tx| _ = home.submit(&[tx]).unwrap());
+    let call = home.send(&[&bump]);
+    home.verdict(call).unwrap();
+    new.restore(&home.backup());
+    new.answer(Request::Abandon(bump.txid()));
+    new.restart();
+    new.settle();
+    assert!(new.state(&child).is_some());
+    let is_offered = new.pool.contains(&parent.txid());
+    assert!(!is_offered, "known bug backup-at-a-bump-offers-the-beaten-parent");
+}
