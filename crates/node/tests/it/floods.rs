@@ -227,9 +227,7 @@ fn strangers_who_fetch_all_that_a_relay_will_serve_do_not_keep_back_a_rescue_s_p
 /// second from the relay. The junk at `host` outbids a rescue with as many inputs.
 fn busy_builder(host: usize, inputs: usize, per_step: usize) -> impl FnMut(&mut Row) {
     move |row| {
-        // A stranger with too long a queue would lose its link.
-        let queued_bytes = row.rig.node(BUILDER).intake().queued_bytes();
-        for _ in (0..6).filter(|_| queued_bytes < 2_500_000) {
+        for _ in 0..6 {
             let wide = row.spend(30).fee_sat(2_500).build();
             row.feed(BUILDER, &[wide]);
         }
