@@ -42,6 +42,40 @@ These are by reasoning.
 - After a slow answer, a cut link is replaced after up to 5 s, and not 1 s. Carriers still take the rescue after 0.8 to 3 s.
 - A link that is written to costs one more system call, at most twice a second.
 
+## More runs of real nodes
+
+These are of the release build of 6cbef27b, before the changes below. The six with 40 relays ran side by side on four cores. 200 relays were the most that we tried.
+
+| `stress_model.py --queue 2` | Late, of those sent from 30 s after the fault | The queues had drained after |
+|---|---|---|
+| `--relays 40 --room 2 --fault pause:10` | 0 of 112, 121 and 97 | under 15 s |
+| `--relays 40 --room 1.5 --narrow 3 --fault squeeze:15` | 0 of 96, 97 and 76 | **not in 60 s** twice, and 40 s |
+| `--relays 200 --room 2 --fault pause:10` | 0 of 509 | about 35 s |
+
+## In the simulator
+
+A host can now have [a line](../lab/sim/src/engine/host/line.rs) that passes only so many packets, and drops what its queue cannot hold. Acknowledgements, resent packets, dials and hang-ups all count. It has no congestion window until a loss.
+In `ferro sim squeeze --seconds 10 --tx-per-s 10`, every builder has twice its need, and a tenth have half for 15 s.
+
+For 5c6418f6 we put the line into a checkout of that commit, and gave it that transport's rules: a new socket every 400 ms, 5 s for a whole dial, and at most 1 s before a packet is sent again.
+
+| The nodes | Size | Late, from 30 s after the squeeze | Builders that end with a queue of over a second |
+|---|--:|---|---|
+| 5c6418f6, seeds 1 to 3 | 60 | 236 of 245, 192 of 224, 177 of 207 | 10, 10 and 8 of 10 |
+| Changes 1 to 7 | 60 | 2 of 242 | 10 |
+| And 8 to 10 | 60 | 5 of 243 | 1 |
+| And 11, seeds 1 to 3 | 60 | 0 | 0 |
+| The same | 1,000 | 0 of 222 | 2 of 40 |
+
+So the first seven changes had not ended the overload. Counting messages by kind showed that rescues' retries and hurried gossip each added more than all the calm traffic. A courier's link now *lags* while its answers come, but take over 0.7 s.
+
+8. **A rescue's first retry** waits up to 5 s for a builder that lags, if carriers were no quicker the last time.
+9. **A payment** that most builders have signed for is not copied to one that lags.
+10. **A node's gossip** does not hurry for builders that lag.
+11. **A builder's gossip** does not hurry while most of its proven peers deliver late. We first required all peers, and it still hurried.
+
+By reasoning, 8 can cost a rescue four seconds if a lagging link is then cut. Those builds audited pools a fortieth as often, to save time, and lacked two later changes to delivery.
+
 ## What is left
 
-The simulator has no limit on packets, so it cannot show this at 12,000 nodes. Questions for an overdue heartbeat, and each round's questions about all open parcels, still add to a slow builder's load.
+[A squeezed builder still recovers slowly](bugs/squeezed-builder-recovers-slowly.md). **Recovery at 12,000 nodes has not been shown.** That run took 45 minutes of CPU to reach the start of the squeeze, and we stopped it. It needs an estimated two hours of CPU.

@@ -372,3 +372,12 @@ All that ended passed, so none was compared with 070efa2. Each cell has the wors
 
 `delivery_cases.py --seeds 8401 8500` passed 100 histories in `ordinary`, 99 in `scarce`, 99 in `courier_off` and 98 in `island`. All four failures were [one bug](../bugs/old-reason-stays-under-the-floor.md), since fixed.
 Three of them were played three times more, and failed 8 times of 9, and 5 of 9 at c6894f14. The 400 were not run again after the fix.
+
+## After the fixes to delivery
+
+All are with seed 1. At 6cbef27b, 13 of the 40 ran on 1,000 nodes before time ran out. Twelve passed: `peak`, `splits`, `bad-builders` and `one-honest-peer` with and without couriers, and `islands`, `shared-island`, `droppers` and `one-honest-relay` with them.
+
+**`droppers` without couriers failed:** 3 of 140 scattered payments never arrived. Its graph left 22 of the 960 relays with no honest path to any builder, which predicts three, and no protocol could help those. We did not confirm that they were the sources.
+Each build draws another graph. Two runs of it at 5c6418f6 did not end in time.
+
+With [searches](../searches.md) and [the changes for lagging builders](../silent-builders.md#in-the-simulator), 34 ran on 120 nodes and all passed. That build audited pools less often. `mischief`, `everything` and `hostile-junk` did not run to their end.
