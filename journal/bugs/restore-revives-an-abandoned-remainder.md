@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the test of every changing method, in its restores
-- **Cases:** `every_change_outlasts_each_restore_in_any_order`
-- **Tests:** `an_abandoned_record_s_remainder_ends_in_any_order_of_imports`, `a_restore_never_offers_the_remainder_of_a_record_that_it_finds_abandoned`, `every_change_outlasts_each_restore_in_any_order`
+- **Cases:** `every_change_outlasts_each_restore_in_any_order`, `every_change_outlasts_each_failed_write`, `every_change_outlasts_each_failed_read`
+- **Tests:** `an_abandoned_record_s_remainder_ends_in_any_order_of_imports`, `a_restore_never_offers_the_remainder_of_a_record_that_it_finds_abandoned`, `every_change_outlasts_each_restore_in_any_order`, `every_changing_method_is_tried`, `every_change_outlasts_a_kill_at_its_reply`, `every_change_outlasts_each_failed_sync`, `every_change_outlasts_damage_to_each_other_record`, `every_change_outlasts_a_power_cut_at_any_point`
 
 ## How it showed
 
