@@ -6,6 +6,7 @@
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use ferro_chain::Script;
 use ferro_chain::wallet::{FAUCET_ADDRESS, TxBuilder, Utxo};
@@ -83,6 +84,33 @@ fn the_justice_gets_through_full_pools() {
 }
 
 #[test]
+fn behind_a_full_relay_a_funding_and_a_later_payment_confirm_and_a_cheat_is_punished() {
+    let stage = Stage { is_relay_full: true, ..Stage::new("--nodes 2 --pool-vbytes 1000000") };
+    fill_pools(&stage.nodes);
+    let pooled = || stage.nodes[1].call("getmempoolinfo", json!([]))["bytes"].as_u64().unwrap();
+    let small = (200..).map(|coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(5_000).build());
+    for tx in small.take_while(|tx| pooled() + u64::from(tx.vsize()) <= 1_000_000) {
+        stage.nodes[1].send(&tx).unwrap();
+    }
+    let cheat = stage.cheat(false);
+    stage.until_alice("the justice", || stage.spender(&cheat[1]).is_string());
+    assert!(wallets_txids(&stage.nodes[1]).is_empty(), "the relay has no room for it");
+    stage.collect(&cheat);
+}
+
+#[test]
+fn a_payment_from_a_genesis_coin_is_received() {
+    let stage = Stage::new("--nodes 2");
+    let address = stage.alice.onchain_payment().new_address().unwrap();
+    let script = Script::new(address.script_pubkey().as_bytes());
+    let payment = TxBuilder::new([Utxo::genesis(127_999)]).fee_sat(500).pay(600, script).build();
+    stage.nodes[0].send(&payment).unwrap();
+    stage.mine(1);
+    stage.until_alice("it", || stage.alice.list_balances().total_onchain_balance_sats == 600);
+    stage.alice.stop().unwrap();
+}
+
+#[test]
 fn a_justice_that_a_reorganization_undoes_confirms_again() {
     let stage = Stage::new("--nodes 2");
     let (cheat, builder) = (stage.cheat(false), &stage.nodes[0]);
@@ -104,6 +132,8 @@ struct Stage {
     alice: Lightning,
     server: String,
     nodes: Vec<Ferro>,
+    /// Then blocks leave out what has filled its pool.
+    is_relay_full: bool,
     _launcher: Running,
     dir: TempDir,
 }
@@ -117,7 +147,7 @@ impl Stage {
         let listing: Value = serde_json::from_slice(&listing).unwrap();
         let server = format!("tcp://{}", listing["address"].as_str().unwrap());
         let alice = lightning(dir.path().join("alice"), &server);
-        Self { alice, server, nodes, _launcher, dir }
+        Self { alice, server, nodes, is_relay_full: false, _launcher, dir }
     }
 
     /// Waits for something that Alice does once she has looked at the chain.
@@ -127,7 +157,14 @@ impl Stage {
     }
 
     fn mine(&self, blocks: u32) {
-        self.nodes[0].call("generatetoaddress", json!([blocks, FAUCET_ADDRESS]));
+        let builder = &self.nodes[0];
+        if self.is_relay_full {
+            for _ in 0..blocks {
+                builder.call("generateblock", json!([FAUCET_ADDRESS, wallets_txids(builder)]));
+            }
+        } else {
+            builder.call("generatetoaddress", json!([blocks, FAUCET_ADDRESS]));
+        }
         let tip = self.nodes[0].call("getbestblockhash", json!([]));
         self.until_alice("the tip", || {
             tip == self.alice.status().current_best_block.block_hash.to_string()
@@ -163,13 +200,27 @@ impl Stage {
         let (address, gift_msat) =
             (mallory.listening_addresses().unwrap().remove(0), GIFT_SAT * 1_000);
         alice.open_channel(mallory.node_id(), address, CHANNEL_SAT, Some(gift_msat), None).unwrap();
-        until("the funding", || self.nodes[0].call("getmempoolinfo", json!([]))["size"] == 1);
+        until("the funding", || wallets_txids(&self.nodes[0]).len() == 1);
+        if self.is_relay_full {
+            self.pay_after_the_funding();
+        }
         self.mine(6);
         self.until_alice("the channel", || {
             mallory.sync_wallets().is_ok() && is_usable(alice) && is_usable(&mallory)
         });
         let funding = alice.list_channels()[0].funding_txo.unwrap();
         (mallory, json!({"txid": funding.txid.to_string(), "vout": funding.vout}))
+    }
+
+    /// Unless her history has the funding, Alice spends its coin again.
+    fn pay_after_the_funding(&self) {
+        // Her wallet keeps the times of sightings and evictions in whole seconds.
+        std::thread::sleep(Duration::from_secs(1));
+        self.alice.sync_wallets().unwrap();
+        let wallet = self.alice.onchain_payment();
+        let txid = wallet.send_to_address(&wallet.new_address().unwrap(), 50_000, None).unwrap();
+        until("the payment", || wallets_txids(&self.nodes[0]).contains(&txid.to_string()));
+        assert_eq!([0, 1].map(|node| wallets_txids(&self.nodes[node]).len()), [2, 0]);
     }
 
     fn cheat(&self, with_htlc: bool) -> Vec<Value> {
@@ -261,6 +312,18 @@ impl Stage {
         });
         self.alice.stop().unwrap();
     }
+}
+
+/// What a node pools beside the strangers' dear transactions, parents first.
+fn wallets_txids(node: &Ferro) -> Vec<String> {
+    let pool = node.call("getrawmempool", json!([true]));
+    let mut entries = Vec::from_iter(pool.as_object().unwrap());
+    let sat_per_vbyte = |entry: &Value| {
+        entry["fees"]["base"].as_f64().unwrap() * 1e8 / entry["vsize"].as_f64().unwrap()
+    };
+    entries.retain(|(_, entry)| sat_per_vbyte(entry) < 19.0);
+    entries.sort_by_key(|(_, entry)| entry["ancestorcount"].as_u64());
+    entries.into_iter().map(|(txid, _)| txid.clone()).collect()
 }
 
 fn lightning(dir: PathBuf, server: &str) -> Lightning {
