@@ -104,7 +104,12 @@ impl Reconciler {
         {
             match judged.outlook.chain_status() {
                 ChainStatus::Open => {}
-                ChainStatus::Confirmed { height, .. } => {
+                ChainStatus::Confirmed { rung, height } => {
+                    // A ladder that had ended, and is saved anew, has forgotten its rung.
+                    if let Some(mut climb) = self.ladders.get(slot) {
+                        climb.settle(Some(rung));
+                        self.set_climb(slot, climb, None, cx.chain);
+                    }
                     self.emit(slot, record, EventKind::Confirmed { height })
                 }
                 ChainStatus::Conflicted => {
