@@ -9,7 +9,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
 - A node that lost `saved/` and was marked complete under 5c6418f6 still skips its older backup after the upgrade.
 - A waiting payment that was replaced only at the builders stays in view at its relay.
-- Two flipped bits of 419 in an Electrum index's version file made every start abort.
+- In [twelve checked histories](runs/receipts-and-events.md), two ladders were a rung above the checker's bound, and one package was late after a partition.
 - An armed claim stays armed while the whole chain is shorter than its sweep's delay.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
 - One ladder of 2,367 was a rung above a checker's bound. In 3 sequences of 97, a lone node and a gateway showed different rungs after a second arming.
@@ -23,3 +23,4 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - The Electrum server reports a broadcast that timed out as -28.
 - A wiped lone node answers an old cursor of `listspends` with an empty list.
 - A builder that is cut off gives final refusals that a newer block could lift.
+- A carried parcel has no joints, so without a courier two children of a confirmed parent cannot pay for each other.
