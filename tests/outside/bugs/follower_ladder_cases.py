@@ -2,8 +2,8 @@
 import time
 
 import fault_cases
-from groups_cases import Group, fee_at, hexes, outcome, rungs_of
-from harness import CASES, Tx, case, coin, need, promise, run_cases, wait
+from groups_cases import Group, fee_at, hexes, outcome, rungs_of, state
+from harness import CASES, Tx, case, coin, happens, need, promise, run_cases, wait
 
 CASES.clear()  # those of the imported files
 
@@ -149,6 +149,101 @@ def follower_shows_no_rung_of_a_ladder_that_its_log_has_ended():
     need(fee_after_a_block(0.5) == 1_500, "the control paid a rung")
     fee = fee_after_a_block(0)
     promise(fee == 1_500, f"a bump of 1500 sat had ended the ladder before the block was made, and the builder holds {fee}")
+
+
+def bump_through_a_gateway(delay_to_the_leader):
+    with Group() as group:
+        leader = group.settled()[0]
+        old, new = [Tx([coin(0), coin(1)], 3_001 << n) for n in range(11)], rungs_of(coin(0), coin(2))
+        need(group.gateway.submitladder([], hexes(old), 1_000)["package_msg"] == "success", "the first ladder was refused")
+        wait(lambda: group.builder.holds(old[0]), "the first ladder")
+        time.sleep(0.5)
+        group.wires[group.gateway, leader].delay = delay_to_the_leader
+        need(group.gateway.submitladder([], hexes(new), 1_000)["package_msg"] == "success", "the bump was refused")
+        happens(lambda: fee_at(group.builder, new), 11)
+        return fee_at(group.builder, old + new), state(leader, new[0])
+
+
+@case
+def ladder_that_is_adopted_ahead_of_its_call_outbids_what_it_bumps():
+    need(bump_through_a_gateway(0) == (4_000, "pooled"), "the control did not replace the first ladder")
+    fee, seen = bump_through_a_gateway(0.15)
+    promise(fee == 4_000, f"11 s after its success the bump is {seen}, and the builder holds the old ladder's {fee} sat")
+
+
+def after_a_batch(fault):
+    with Group() as group:
+        leader = group.settled()[0]
+        old, new = [Tx([coin(0), coin(1)], 3_001 << n) for n in range(11)], rungs_of(coin(0), coin(2))
+        if fault == "slow":
+            group.wires[group.gateway, leader].delay = 0.15
+        replies = group.gateway.batch([("submitladder", [], hexes(rungs), 1_000) for rungs in (old, new)])
+        need(all(it.get("result", {}).get("package_msg") == "success" for it in replies), "a call was not acknowledged")
+        time.sleep(2)
+        return fee_at(group.builder, old + new), state(group.gateway, old[0]), state(group.gateway, new[0])
+
+
+def bump_wins(fault):
+    need(after_a_batch(None) == (4_000, "waiting", "pooled"), "the control's bump did not win")
+    seen = after_a_batch(fault)
+    promise(seen == (4_000, "waiting", "pooled"), f"the builder holds {seen[0]} sat, the first ladder is {seen[1]}, and its bump is {seen[2]}")
+
+
+@case
+def batchs_later_ladder_wins_with_a_slow_way_to_the_leader():
+    bump_wins("slow")
+
+
+def after_acknowledged_bumps(delay_to_the_leader):
+    """The members are 100 ms apart, there and back."""
+    with Group(delay=0.05) as group:
+        leader = group.settled()[0]
+        pairs = [([Tx([coin(k)], fee) for fee in (1_000, 100_000)], Tx([coin(k)], 2_500)) for k in range(16)]
+        for rungs, _ in pairs:
+            need(is_success(group.gateway.submitladder([], hexes(rungs), 500)), "a ladder was refused")
+        time.sleep(0.7)
+        group.wires[group.gateway, leader].delay = delay_to_the_leader
+        acknowledged = []
+        for rungs, bump in pairs:
+            if is_success(outcome(lambda bump=bump: group.gateway.submitpackage([bump.hex]))):
+                acknowledged.append((rungs, bump))
+            time.sleep(0.2)
+        time.sleep(2)
+        return [(fee_at(group.builder, [bump, *rungs]), state(group.gateway, bump)) for rungs, bump in acknowledged]
+
+
+@case
+def ladder_does_not_outbid_a_bump_that_followers_park_first():
+    need(set(after_acknowledged_bumps(0)) == {(2_500, "pooled")}, "the control outbid a bump")
+    seen = after_acknowledged_bumps(0.2)
+    lost = [it for it in seen if it != (2_500, "pooled")]
+    promise(not lost, f"{len(lost)} of {len(seen)} acknowledged bumps of 2500 sat were outbid by the ladders that they ended: {set(lost)}")
+
+
+def bump_a_fired_ladder(group, k, pause_s):
+    cheat = Tx([coin(k)], 1_000)
+    rungs, bump = [Tx([cheat.out(0)], fee) for fee in (1_000, 100_000)], Tx([cheat.out(0)], 2_500)
+    need(is_success(group.gateway.armladder([], hexes(rungs), 500)), "the arming was refused")
+    group.builder.accept(cheat)
+    need(happens(lambda: group.builder.holds(rungs[0]), 10), "it did not fire")
+    time.sleep(pause_s)
+    return is_success(outcome(lambda: group.gateway.submitpackage([bump.hex]))), bump, rungs
+
+
+def after_bumps_of_firings(pause_s):
+    """No fault, and no slow way from the gateway."""
+    with Group(delay=0.05) as group, ThreadPoolExecutor(4) as wallets:
+        group.settled()
+        tries = list(wallets.map(lambda k: bump_a_fired_ladder(group, k, pause_s), range(48)))
+        time.sleep(2)
+        return [fee_at(group.builder, [bump, *rungs]) for is_acknowledged, bump, rungs in tries if is_acknowledged]
+
+
+@case
+def fresh_firing_does_not_outbid_its_acknowledged_bump():
+    need(set(after_bumps_of_firings(0.7)) == {2_500}, "the control outbid a bump")
+    fees = after_bumps_of_firings(0)
+    promise(set(fees) == {2_500}, f"{fees.count(100_000)} of {len(fees)} acknowledged bumps were outbid by the ladders that they ended")
 
 
 if __name__ == "__main__":

@@ -334,8 +334,13 @@ pub(super) fn first_rung(
                 outlook: &outlook,
                 siblings: &Vec::from_iter(siblings.cloned()),
                 fellows: reconciler.fellows(),
-                is_first_call: repeated
-                    .is_none_or(|old| reconciler.records.catalog[old.0].is_idle()),
+                is_first_call: repeated.is_none_or(|(slot, old)| {
+                    let entry = &reconciler.records.catalog[slot];
+                    // A leader may have adopted this very call from a member that had parked it.
+                    entry.is_idle()
+                        || old.after == record.after
+                            && !reconciler.log_requests.may_be_acknowledged(entry)
+                }),
             };
             let mut choice = review(&contender, &mut climb, cx);
             if choice.is_acceptable || choice.is_behind() {

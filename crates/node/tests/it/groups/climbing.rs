@@ -140,3 +140,26 @@ fn a_follower_passes_on_a_quote_that_its_leader_cannot_hear() {
     group.run_ms(2_000);
     assert_eq!(group.shown(&rungs), Some(3));
 }
+
+#[test]
+fn a_call_replaces_the_ladder_that_it_double_spends_although_its_parked_copy_came_first() {
+    let mut group = Group::new(16);
+    let [old, new] = [2, 3].map(|fee_coin| {
+        let child = TxBuilder::new([1, fee_coin].map(Utxo::genesis));
+        Vec::from_iter((0..8).map(|rung| child.clone().fee_sat(1_000 << rung).build()))
+    });
+    group.call_leader(ladder(&old, 99));
+    group.run_ms(1_000);
+    let follower = group.roles()[1];
+    let after = group.rig.node(follower).group().unwrap().committed;
+    let routing = ferro_node::Routing { after, is_parked: true };
+    group.call(follower, Call::Routed(routing, ladder(&new, 99).into()));
+    group.run_ms(1_000);
+    let routing = ferro_node::Routing { is_parked: false, ..routing };
+    group.call_leader(Call::Routed(routing, ladder(&new, 99).into()));
+    for repeated in [&old, &new] {
+        group.call_leader(ladder(repeated, 99));
+        group.run_ms(2_000);
+        assert_eq!(group.shown(&new), Some(1));
+    }
+}

@@ -66,7 +66,7 @@ fn a_block_counts_against_a_ladder_although_it_raises_another_into_its_place() {
     let first = [
         spend(&[coin(1)], 1_000).build(),
         spend(&[coin(1), coin(2)], 50_000).build(),
-        spend(&[coin(1)], 90_000).build(),
+        spend(&[coin(1)], 900_000).build(),
     ];
     let second = rungs(spend(&[coin(2)], 0), 1_000);
     [&first[..], &second].into_iter().for_each(|rungs| rig.save_ladder(&[], rungs, FAR));
