@@ -1,8 +1,9 @@
 """One member's own pool or late log must not raise a group's ladder."""
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import fault_cases
-from groups_cases import Group, fee_at, hexes, outcome, rungs_of, state
+from groups_cases import Group, fee_at, hexes, is_success, outcome, rungs_of, state
 from harness import CASES, Tx, case, coin, happens, need, promise, run_cases, wait
 
 CASES.clear()  # those of the imported files

@@ -2,7 +2,7 @@
 import time
 
 from fault_cases import Group, fee_at, hexes
-from harness import CASES, Tx, case, coin, happens, need, promise, run_cases, wait
+from harness import CASES, Tx, case, coin, happens, promise, run_cases, wait
 from rule_cases import ok, rungs
 
 CASES.clear()  # those of the imported files
