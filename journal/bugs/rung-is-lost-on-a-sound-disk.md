@@ -1,6 +1,6 @@
 # rung-is-lost-on-a-sound-disk
 
-- **State:** limit
+- **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the independent test of storage and monitors
