@@ -31,6 +31,8 @@ These are times for 480 MiB beside 95 strangers, in the tests' virtual time. Alo
 
 Waiting for a link's queue to empty would not help, since a new link's is always empty. Serving first whoever has had least would favour new links too.
 
+That alone let strangers have 180,000 short pieces a second, which the test of floods refuses. So a link that is sent only short pieces shares the allowance of offers.
+
 ## Cost
 
 Beside 95 strangers that ask for whole pieces, a newcomer's first 40 MiB still come at 1 MiB/s: until then nothing tells it from them. If one of them really downloads 48 MiB/s, that rate is halved. Strangers that all really download get equal shares, as honest nodes do.

@@ -3,7 +3,7 @@
 //! A request uses up only what its answer really takes. Every other turn goes to the links that are known to receive
 //! what they are sent, so a crowd of strangers must itself carry what it keeps from a newcomer.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::PieceId;
@@ -23,8 +23,10 @@ const TURN_PIECES: usize = 4;
 const LOOKUP_BYTES: u64 = 512;
 /// A link that has been sent this much has received some: the transport ends one that leaves 32 MiB in its queue.
 const PROOF_BYTES: u64 = 40 << 20;
-/// Offers have an allowance of their own, or they could be asked for without end.
-const OFFERS_PER_S: u64 = 384;
+/// Offers and short pieces have an allowance of their own, or they could be asked for without end.
+const SHORT_ANSWERS_PER_S: u64 = 384;
+/// The line of the links whose last turn had short pieces and no other.
+const SHORT_LINE: usize = 2;
 
 /// A builder has thousands of couriers, so no request has it go through all who ask.
 pub(super) struct Server {
@@ -38,11 +40,13 @@ pub(super) struct Server {
     requests: BTreeMap<LinkId, Vec<PieceId>>,
     /// The bytes of pieces that each has been sent.
     sent_bytes: BTreeMap<LinkId, u64>,
-    /// Those that are not known to receive, and those that are, in the order of their turns.
-    piece_turns: [VecDeque<LinkId>; 2],
-    lines: Shares<2>,
+    /// Those that are not known to receive, those that are, and [`SHORT_LINE`], in the order of their turns.
+    piece_turns: [VecDeque<LinkId>; 3],
+    /// Those that belong in the last line.
+    short_askers: BTreeSet<LinkId>,
+    lines: Shares<3>,
     budget: Budget,
-    offers: Budget,
+    short_answers: Budget,
     is_reading: bool,
 }
 
@@ -55,9 +59,10 @@ impl Server {
             requests: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
             piece_turns: Default::default(),
+            short_askers: BTreeSet::new(),
             lines: Shares::default(),
             budget: Budget::new(BYTES_PER_S, (WINDOW * PIECE_BYTES) as u64, now),
-            offers: Budget::new(OFFERS_PER_S, WINDOW as u64, now),
+            short_answers: Budget::new(SHORT_ANSWERS_PER_S, WINDOW as u64, now),
             is_reading: false,
         }
     }
@@ -82,13 +87,15 @@ impl Server {
 
     fn line_up(&mut self, link: LinkId) {
         let receives = *self.sent_bytes.entry(link).or_default() >= PROOF_BYTES;
-        self.piece_turns[usize::from(receives)].push_back(link);
+        let line = if self.short_askers.contains(&link) { SHORT_LINE } else { receives.into() };
+        self.piece_turns[line].push_back(link);
     }
 
     pub(super) fn handle_peer_down(&mut self, link: LinkId) {
         self.waiting.remove(&link);
         self.requests.remove(&link);
         self.sent_bytes.remove(&link);
+        self.short_askers.remove(&link);
     }
 
     /// Sends the offers that are due. Says when there may be more to do.
@@ -103,25 +110,36 @@ impl Server {
             let due = self.waiting.iter().filter(|(_, above)| **above < height);
             self.offer_turns = due.map(|(link, _)| *link).collect();
         }
-        while let Some(signed) = signed.filter(|_| self.offers.solvent_at() <= now)
+        while let Some(signed) = signed.filter(|_| self.short_answers.solvent_at() <= now)
             && let Some(link) = self.offer_turns.pop_front()
         {
             if self.waiting.remove(&link).is_some() {
-                self.offers.spend(1, now);
+                self.short_answers.spend(1, now);
                 outbox.send(link, SnapshotMessage::Offer(signed.clone()));
             }
         }
-        let has_turns = !self.is_reading && self.piece_turns.iter().any(|line| !line.is_empty());
-        let due =
-            |has_work, budget: &Budget| if has_work { budget.solvent_at() } else { Moment::NEVER };
-        due(has_turns, &self.budget).min(due(!self.offer_turns.is_empty(), &self.offers))
+        let offers_at = if self.offer_turns.is_empty() {
+            Moment::NEVER
+        } else {
+            self.short_answers.solvent_at()
+        };
+        self.turns_due_at().into_iter().fold(offers_at, Moment::min)
+    }
+
+    /// When each line may have its next turn.
+    fn turns_due_at(&self) -> [Moment; 3] {
+        std::array::from_fn(|line| match line {
+            _ if self.is_reading || self.piece_turns[line].is_empty() => Moment::NEVER,
+            SHORT_LINE => self.budget.solvent_at().max(self.short_answers.solvent_at()),
+            _ => self.budget.solvent_at(),
+        })
     }
 
     /// The pieces to read next, and for whom.
     pub(super) fn begin_turn(&mut self, now: Moment) -> Option<(LinkId, Vec<PieceId>)> {
-        let may_begin = !self.is_reading && self.budget.solvent_at() <= now;
+        let due_at = self.turns_due_at();
         let mut turns = std::iter::from_fn(|| {
-            let line = self.lines.next(|line| may_begin && !self.piece_turns[line].is_empty())?;
+            let line = self.lines.next(|line| due_at[line] <= now)?;
             self.lines.spend(line, 1);
             self.piece_turns[line].pop_front()
         });
@@ -144,6 +162,13 @@ impl Server {
         self.is_reading = false;
         let bytes: u64 = pieces.iter().map(|piece| piece.len() as u64).sum();
         self.budget.spend(bytes + pieces.len() as u64 * LOOKUP_BYTES, now);
+        let is_long = |piece: &Vec<u8>| piece.len() >= PIECE_BYTES / 8;
+        let short = pieces.iter().filter(|piece| !piece.is_empty() && !is_long(piece)).count();
+        self.short_askers.remove(&link);
+        if short > 0 && !pieces.iter().any(is_long) {
+            self.short_answers.spend(short as u64, now);
+            self.short_askers.insert(link);
+        }
         self.sent_bytes.entry(link).and_modify(|sent| *sent += bytes);
         pieces.into_iter().for_each(|piece| outbox.send(link, SnapshotMessage::Piece(piece)));
     }
