@@ -11,14 +11,14 @@ use ferro_chain::{DiskAllowance, Tx};
 use ferro_pool::Pool;
 use ferro_relay::intake::{Arrival, Cargo, Origin, Outcome, Verdict, receiving_ops};
 use ferro_relay::{Budget, Generations, Outbox};
-use ferro_wire::carry::{Body, Key, MAX_HOPS, Request, digest_of};
+use ferro_wire::carry::{Body, MAX_HOPS, Request};
 use ferro_wire::courier::BuilderSet;
 use ferro_wire::{LinkId, Moment};
 
 use crate::contents::{MAX_REQUEST_BYTES, request_bytes};
 use crate::context::Context;
 use crate::neighbours::Neighbours;
-use crate::searches::Searches;
+use crate::searches::{Name, Searches, name_of};
 
 /// All that is carried, in bytes a second and at once: of what is patient, and of what is urgent.
 const CARRIED_BYTES: [(u64, u64); 2] = [(640 << 10, 1_536 << 10), (256 << 10, 1_536 << 10)];
@@ -49,9 +49,6 @@ const ECHO: Duration = Duration::from_millis(300);
 pub(crate) const REQUEST_OPS: u64 = 200;
 /// The same for finding one transaction in a block.
 const READ_OPS: u64 = 500;
-
-/// What tells a parcel's request from others.
-pub(crate) type Name = (u64, BuilderSet);
 
 /// A relay's part in carrying.
 pub(crate) struct Carrier {
@@ -277,12 +274,6 @@ pub(crate) fn blameless(txs: &[Tx], origin: Origin, cx: &mut Context<'_>) -> Arc
     };
     let find = |tx: &Tx| proven.iter().find(|it| it.txid() == tx.txid()).cloned();
     txs.iter().filter_map(|tx| find(tx).or_else(|| confirmed(tx))).collect()
-}
-
-/// Questions have none.
-pub(crate) fn name_of(request: &Request) -> Option<Name> {
-    let Body::Parcel(id, txs) = &request.body else { return None };
-    Some((Key::of(*id, txs).0 ^ digest_of(txs), request.wanted))
 }
 
 /// Gives a wide request to each wanted builder that has a link. The one whose turn it is is to reach the rest.

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_relay::{Budget, Generations};
-use ferro_wire::carry::{MAX_HOPS, Request};
+use ferro_wire::carry::{Body, Key, MAX_HOPS, Request, digest_of};
+use ferro_wire::courier::BuilderSet;
 use ferro_wire::{LinkId, Moment};
 
-use crate::carrier::{Name, name_of};
 use crate::contents::request_bytes;
 
 /// The copies that one link's searches are assured of, in bytes a second and at once. A new link has none yet.
@@ -69,4 +69,13 @@ impl Searches {
         }
         is_admitted
     }
+}
+
+/// What tells a parcel's request from others.
+pub(crate) type Name = (u64, BuilderSet);
+
+/// Questions have none.
+pub(crate) fn name_of(request: &Request) -> Option<Name> {
+    let Body::Parcel(id, txs) = &request.body else { return None };
+    Some((Key::of(*id, txs).0 ^ digest_of(txs), request.wanted))
 }

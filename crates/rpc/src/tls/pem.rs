@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use ferro_settings::{ConfigError, read_text};
 use tokio_rustls::rustls::pki_types::pem::{self, PemObject};
@@ -10,6 +11,10 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use x509_parser::certificate::Validity;
 use x509_parser::extensions::GeneralName;
 use x509_parser::time::ASN1Time;
+
+/// The authorities that the system trusts. Reading them takes milliseconds, and most clients never need to.
+pub(super) static SYSTEM_CERTIFICATES: LazyLock<Vec<CertificateDer<'static>>> =
+    LazyLock::new(|| rustls_native_certs::load_native_certs().certs);
 
 /// The text of one file.
 #[derive(Clone, PartialEq)]

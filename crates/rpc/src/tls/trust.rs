@@ -21,16 +21,15 @@ use tokio_rustls::rustls::{
 };
 
 use super::certificate::CertificateFiles;
-use super::pem::{Claims, PemFile};
+use super::pem::{Claims, PemFile, SYSTEM_CERTIFICATES};
 use super::provider;
 use super::renewal::{Renewable, Renewed};
 use super::vetting::Chain;
 
 static ALGORITHMS: LazyLock<WebPkiSupportedAlgorithms> =
     LazyLock::new(|| provider().signature_verification_algorithms);
-/// Reading them takes milliseconds, and most clients never need to.
 static SYSTEM: LazyLock<Authorities> =
-    LazyLock::new(|| Authorities::new(rustls_native_certs::load_native_certs().certs));
+    LazyLock::new(|| Authorities::new(SYSTEM_CERTIFICATES.clone()));
 const NOT_ITS_OWN: Error =
     Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
 
@@ -191,11 +190,6 @@ impl Renewable for Authorities {
             .then_some(all)
             .ok_or_else(|| files[0].error("a certificate in it is damaged"))
     }
-}
-
-/// The authorities that the system trusts.
-pub(super) fn system_roots() -> &'static RootCertStore {
-    &SYSTEM.roots
 }
 
 /// Whether the server may only have yet to read the file that the client has.

@@ -7,9 +7,8 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::rustls::{CertificateError, Error, RootCertStore};
 
-use super::pem::Claims;
+use super::pem::{Claims, SYSTEM_CERTIFICATES};
 use super::provider;
-use super::trust::system_roots;
 
 /// The certificates of a server's file. Those that are not on the way from the first to an authority count for nothing.
 pub(super) struct Chain<'a> {
@@ -46,10 +45,7 @@ impl<'a> Chain<'a> {
     /// Why clients refuse it even within its dates, and even if they trust the authority that it leads to.
     /// The server does not know their authorities, so the signature of the highest certificate goes unchecked.
     pub fn flaw(&self) -> Option<String> {
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(
-            self.path[1..].last().map(|at| self.certificates[*at].clone()),
-        );
+        let roots = Vec::from_iter(self.path[1..].last().map(|at| self.certificates[*at].clone()));
         match self.verify(&roots).err()? {
             // Clients list such a certificate itself.
             _ if self.claims.is_self_signed() => None,
@@ -63,7 +59,7 @@ impl<'a> Chain<'a> {
         self.path.len() < old.path.len()
             && !self.highest().is_self_signed()
             && self.highest().issuer != old.highest().issuer
-            && self.verify(system_roots()).is_err()
+            && self.verify(&SYSTEM_CERTIFICATES).is_err()
     }
 
     fn highest(&self) -> &Claims {
@@ -71,7 +67,9 @@ impl<'a> Chain<'a> {
     }
 
     /// As of a moment within its dates, since those are judged apart.
-    fn verify(&self, roots: &RootCertStore) -> Result<(), Error> {
+    fn verify(&self, authorities: &[CertificateDer<'_>]) -> Result<(), Error> {
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(authorities.iter().cloned());
         let starts = self.path.iter().map(|at| self.each[*at].validity.not_before.timestamp());
         let time = UnixTime::since_unix_epoch(Duration::from_secs(
             starts.fold(0, i64::max).cast_unsigned(),
@@ -82,6 +80,6 @@ impl<'a> Chain<'a> {
             ParsedCertificate::try_from(&self.certificates[0])?,
             provider().signature_verification_algorithms,
         );
-        verify_server_cert_signed_by_trust_anchor(&own, roots, &signers, time, algorithms.all)
+        verify_server_cert_signed_by_trust_anchor(&own, &roots, &signers, time, algorithms.all)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU64;
 use ferro_chain::{BlockTrace, Coin, CoinGroup, PieceStore, StoreError, subsidy_sat};
 use ferro_wire::snapshot::Layer;
 
-use super::layers::merge;
+use super::merging::merge;
 
 /// What a layer has of one block.
 #[derive(Default)]

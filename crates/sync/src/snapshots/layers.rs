@@ -6,7 +6,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 
 use ferro_chain::{
     Block, BlockTrace, CoinSource, CoinVisitor, GROUP_OUTPUTS, PieceStore, StoreError, Tx,
@@ -14,7 +14,8 @@ use ferro_chain::{
 };
 use ferro_wire::snapshot::{Layer, Snapshot};
 
-use super::pieces::{Cursor, LayerWriter};
+use super::merging::merge;
+use super::pieces::LayerWriter;
 use super::record::{Head, Joiner, Sink, leading_bits};
 
 /// Writes the pieces that `snapshot` lacks once it has the next block.
@@ -120,27 +121,4 @@ fn sort_block(txs: &[Tx], height: u32, sink: &mut Sink<'_>) -> Result<(), StoreE
         }
     }
     joiner.flush()
-}
-
-/// Gives `sink` what neighbouring layers have done together, to the txids that begin with these bytes.
-pub(super) fn merge(
-    store: &dyn PieceStore,
-    (layers, first_bytes): (&[Layer], RangeInclusive<u8>),
-    read_bytes: &AtomicU64,
-    sink: &mut Sink<'_>,
-) -> Result<(), StoreError> {
-    let cursors = layers.iter().map(|layer| Cursor::new(store, layer, first_bytes.clone()));
-    let (mut cursors, mut joiner) = (cursors.collect::<Result<Vec<_>, _>>()?, Joiner::new(sink));
-    loop {
-        // Of equal keys this takes the first, which is the oldest.
-        let heads =
-            cursors.iter().enumerate().filter_map(|(at, cursor)| Some((at, cursor.head.as_ref()?)));
-        let Some((at, head)) = heads.min_by_key(|(_, head)| head.key()) else {
-            return joiner.flush();
-        };
-        joiner.push(*head, cursors[at].outputs())?;
-        if let bytes @ 1.. = cursors[at].advance()? {
-            read_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
-        }
-    }
 }

@@ -12,6 +12,7 @@ mod download;
 mod fees;
 mod job;
 mod layers;
+mod merging;
 mod need;
 mod pieces;
 mod record;
