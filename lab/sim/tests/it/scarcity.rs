@@ -61,6 +61,7 @@ fn builders_with_twice_the_packets_that_they_need_recover_from_a_squeeze() {
     assert!(summary.figures["squeezed_builder_packets_dropped"] > 1_000.0, "nothing was squeezed");
     assert!(10 * summary.late < summary.eligible, "the builders have collapsed");
     assert!(queueing <= 3.0, "the overload has spread to most builders");
+    assert!(summary.violations == 0 && summary.eligible > 200, "more than time was lost");
     assert!(summary.passed() && queueing == 0.0, "known bug squeezed-builder-recovers-slowly");
 }
 

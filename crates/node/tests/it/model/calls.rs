@@ -161,7 +161,12 @@ impl History {
                 self.span.violation.take().or(self.check_reply(&record, reply).err());
         }
         record.presence = match &reply {
-            None | Some(Reply::Saved(SavedReply::Undecided)) => Presence::Unknown,
+            None => Presence::Unknown,
+            Some(Reply::Saved(SavedReply::Undecided))
+                if (record.is_abandonment || record.is_import) && !self.armings.rows.is_empty() =>
+            {
+                Presence::Unknown
+            }
             Some(Reply::Saved(SavedReply::InDoubt(_))) => Presence::InDoubt,
             Some(
                 Reply::Saved(SavedReply::Imported(_)) | Reply::Saved(SavedReply::Abandoned(Ok(()))),
