@@ -168,6 +168,14 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Linearizability](linearizability.md) | An existing checker searches each channel for an order. A call in doubt keeps every outcome possible, within two limits. |
 | [The pool's model](pool-model.md) | The pool is checked against a naive model, and the model by breaking each rule in turn. |
 | [The model of saved packages](saved-model.md) | A judge that tries every record and every rung after every step. It finds all the old bugs, and found fourteen in the rewrite. |
+| [Three checks of what one node saves](armings-twins-and-methods.md) | Armings in the model of one node, twins that must agree, and a test of every changing method. |
+| [Carrying what has confirmed](carrying-what-has-confirmed.md) | How a confirmed package reaches builders on another branch without a courier. |
+| [The dearest calls of strangers and readers](dearest-calls.md) | The memory and time that each method can take, for one caller and for a crowd. |
+| [Ordering a backup against the calls since a loss](forks.md) | A call that was made after a loss is later than all of the backup. |
+| [A property of ladders that meet](ladder-crowds.md) | A property of several ladders that meet, and what it allows. |
+| [Searches](searches.md) | The last resort of a node whose outbound links lead to no builder. |
+| [Simulating a watchtower's group](tower.md) | Armings, watches and late calls in a simulated group, judged by what the builder is shown. |
+| [Whose word raises a ladder](whose-word-raises-a-ladder.md) | Only the builders or the leader's pool may raise one. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |
 | [Strict scenarios](strict-scenarios.md) | A rescue whose rival confirms has not arrived, contests keep clear of blocks beforehand, and every plant must fail each scenario that claims it. |
 | [Pins](pins.md) | Each attack runs against full blocks, and again with its defence off, where the rescue must fail. |

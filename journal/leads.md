@@ -10,9 +10,17 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - A node that lost `saved/` and was marked complete under 5c6418f6 still skips its older backup after the upgrade.
 - A waiting payment that was replaced only at the builders stays in view at its relay.
 - In [twelve checked histories](runs/receipts-and-events.md), two ladders were a rung above the checker's bound, and one package was late after a partition.
-- An armed claim stays armed while the whole chain is shorter than its sweep's delay.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
 - One ladder of 2,367 was a rung above a checker's bound. In 3 sequences of 97, a lone node and a gateway showed different rungs after a second arming.
+- Seed 10704 of `a_tower_keeps_its_promises` fails, and so do seeds 11363 and 14574 of `twins_offer_the_same`, and 300048 and 200220 of `ferro sim tower`.
+- A fired ladder that cannot climb lists a stale deadline while its parent is unconfirmed.
+- The storm `droppers` lost three payments at 1,000 nodes with no courier. Its graph left 22 relays with no honest path. It was not compared with 5c6418f6.
+- By courier, the hostile benchmark's worst p99 is now that of the reorganization, and 0.55 to 0.94 s against 0.34 to 0.43.
+
+## Checks and promises to make strict
+
+- The property of ladders excuses [an open bug](bugs/unseen-bystander-raises-a-ladder.md) after any restart with a stranger's transaction under a version 3 root. It also lets any rival excuse a climb of any ladder, with or without a reorganization.
+- A group no longer puts every wallet's call after a bare import, or one from an unrelated store. So a clock that was once fast can undo its abandonment. [Forks](forks.md) has the reason.
 
 ## Read only
 

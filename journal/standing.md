@@ -18,8 +18,10 @@ Counting their lead as a lag would have been less code. But an unready node refu
 |---|--:|
 | With `freshness.rs` of 5c6418f6 put back | 74 of 100 |
 | The first fix | 79 of 150 |
-| Now | 0 of 300 |
+| Now | 10 of 2,000 |
 
 All of the first fix's failures were at the relay that rules blocks out. Its tip fell, and it kept the standing of its old tip for 30 s. The standing now starts anew when the tip falls, and a branch that is ruled out sets the label at once if it is thirteen blocks ahead.
+
+The ten that are left gave no wrong read. In each [a relay stayed a block or two behind](bugs/relay-stays-a-block-behind-a-pruning-peer.md).
 
 The property has no lying builder and no builder that trails. Those have examples in `standing.rs` beside it.

@@ -34,3 +34,14 @@
 | CPU for a save, µs | 318, 299, 256 | 351, 310, 313 |
 | p99, ms | 3.5, 3.0, 2.8 | 3.1, 2.9, 2.7 |
 | In batches, thousands a second | 29.7, 35.3, 42.4 | 29.2, 33.5, 34.5 |
+
+The hostile benchmark ran again later, with the same seed. Every run passed its gates, and nothing was late.
+
+| Runs 1, 2, 3 | 5c6418f6 | 01eaf238 |
+|---|---|---|
+| Worst p99 by courier, s | 0.338, 0.431, 0.354 | **0.546, 0.944, 0.613** |
+| Its class | pinned, pinned, ladder | the reorganization, each time |
+| Without a courier | 0.387, 0.771, 0.395 | 0.569, 0.928, 0.779 |
+| By sendrawtransaction | 1.19, 1.28, 0.907 | 1.03, 1.49, 1.15 |
+| Host CPU, s | 2137, 2093, 2158 | 2067, 2104, 1984 |
+| Wait for the host's CPUs, s | 20, 98, 116 | 28, 41, 296 |

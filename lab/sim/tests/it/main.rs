@@ -115,6 +115,16 @@ fn a_watchtower_s_group_answers_as_one_node_and_shows_nothing_that_has_ended() {
     assert!(summaries.map(|summary| summary.figures["shown"]).sum::<f64>() > 1_000.0);
 }
 
+#[test]
+#[should_panic(expected = "known bug arming-in-doubt-lands-out-of-order")]
+fn a_watchtower_s_calls_in_doubt_undo_no_later_call() {
+    let passes = |seed| sim(&format!("tower --seed {seed}")).passed();
+    assert!(
+        [300_018, 300_003].into_iter().all(passes),
+        "known bug arming-in-doubt-lands-out-of-order"
+    );
+}
+
 /// Only then do the small pools that this seed draws turn thousands of payments away.
 #[test]
 fn a_healed_network_agrees_at_the_full_rate() {

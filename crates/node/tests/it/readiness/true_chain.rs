@@ -108,16 +108,22 @@ impl History {
     }
 }
 
+fn run(seed: u64) {
+    let mut history = History::new(seed);
+    (0..30).for_each(|_| history.step());
+    history.check_recovery();
+}
+
+/// The known bug relay-stays-a-block-behind-a-pruning-peer.
+#[test]
+#[should_panic(expected = "a relay has not reached the tip")]
+fn a_relay_gets_the_last_blocks_from_a_peer_that_prunes() {
+    [732, 920, 960, 1050, 1212, 1341, 1413, 1532, 1559, 1740].into_iter().for_each(run);
+}
+
 #[test]
 fn a_read_with_no_label_is_recent_and_every_relay_with_a_source_reaches_the_tip() {
     let seeds = std::env::var("CHAIN_SEEDS").map_or(30, |count| count.parse().expect("a number"));
-    let fails = |seed: &u64| {
-        std::panic::catch_unwind(|| {
-            let mut history = History::new(*seed);
-            (0..30).for_each(|_| history.step());
-            history.check_recovery();
-        })
-        .is_err()
-    };
+    let fails = |seed: &u64| std::panic::catch_unwind(|| run(*seed)).is_err();
     assert_eq!(Vec::from_iter((0..seeds).filter(fails)), [0; 0]);
 }
