@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-545 of 568 are fixed, and 9 are physical limits.
+545 of 572 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -41,9 +41,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [late-call-undoes-a-new-deadline](late-call-undoes-a-new-deadline.md) | 1 | lost data, crash or hang | fixed |
 | [late-call-with-another-fee-coin-takes-effect](late-call-with-another-fee-coin-takes-effect.md) | 1 | lost data | fixed |
 | [late-removal-undoes-a-later-arming-or-watch](late-removal-undoes-a-later-arming-or-watch.md) | 1 | lost data | fixed |
+| [later-backup-leaves-a-bumped-armed-ladder-live](later-backup-leaves-a-bumped-armed-ladder-live.md) | 1 | lost data | **open** |
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
+| [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | **open** |
 | [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | fixed |
 | [old-tombstone-ends-a-later-arming](old-tombstone-ends-a-later-arming.md) | 1 | lost data | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
@@ -65,6 +67,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
 | [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | fixed |
+| [restored-abandoned-copy-ends-a-later-arming](restored-abandoned-copy-ends-a-later-arming.md) | 1 | lost data | **open** |
+| [restored-fee-coin-payment-ends-a-fired-justice](restored-fee-coin-payment-ends-a-fired-justice.md) | 1 | lost data | **open** |
 | [returning-member-pays-an-ended-ladder](returning-member-pays-an-ended-ladder.md) | 1 | lost data | fixed |
 | [runs-vouch-for-an-older-store](runs-vouch-for-an-older-store.md) | 1 | lost data | fixed |
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |

@@ -74,7 +74,7 @@ pub(super) fn submit(
     refusal(package, reconciler, cx).map_or_else(|| cx.submit_package(package), Err)
 }
 
-/// What [`test`] objects to a package that may have such rivals.
+/// What [`test()`] objects to a package that may have such rivals.
 pub(super) fn refusal(
     package: &ClientPackage,
     reconciler: &Reconciler,
