@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-545 of 572 are fixed, and 9 are physical limits.
+545 of 575 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -332,6 +332,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | fixed |
 | [builder-refuses-itself](builder-refuses-itself.md) | 2 | broken promise | fixed |
 | [builder-that-was-away-gives-no-quote](builder-that-was-away-gives-no-quote.md) | 2 | broken promise | fixed |
+| [carrier-drops-children-of-a-confirmed-member](carrier-drops-children-of-a-confirmed-member.md) | 2 | broken promise | **open** |
 | [childs-record-offers-a-beaten-payment](childs-record-offers-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | fixed |
 | [distant-members-split-the-vote](distant-members-split-the-vote.md) | 2 | broken promise | fixed |
@@ -366,6 +367,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
+| [package-of-over-64-with-ancestors-is-never-sent-again](package-of-over-64-with-ancestors-is-never-sent-again.md) | 2 | broken promise | **open** |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | fixed |
 | [payment-misses-an-unheard-builder](payment-misses-an-unheard-builder.md) | 2 | broken promise | fixed |
 | [payments-have-no-receipt-events](payments-have-no-receipt-events.md) | 2 | broken promise | fixed |
@@ -378,6 +380,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [returning-follower-deposes-a-distant-leader](returning-follower-deposes-a-distant-leader.md) | 2 | broken promise | fixed |
 | [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
 | [rush-under-attack-makes-payments-late](rush-under-attack-makes-payments-late.md) | 2 | broken promise | fixed |
+| [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | **open** |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
 | [squeezed-builder-recovers-slowly](squeezed-builder-recovers-slowly.md) | 2 | broken promise | **open** |
