@@ -28,6 +28,11 @@ pub trait ChainView {
     /// The coin at `outpoint`, if it is confirmed and unspent. Genesis coins count.
     fn coin(&self, outpoint: &OutPoint) -> Option<Coin>;
 
+    /// The same even if it is spent, for as long as this view remembers it.
+    fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
+        self.coin(outpoint)
+    }
+
     /// The height of the block that holds `txid`, even if all its outputs are spent.
     fn confirmed_height(&self, txid: &Txid) -> Option<u32>;
 
@@ -146,9 +151,10 @@ impl ChainView for MemoryView {
     }
 
     fn coin(&self, outpoint: &OutPoint) -> Option<Coin> {
-        if self.spent.contains(outpoint) {
-            return None;
-        }
+        self.output(outpoint).filter(|_| !self.spent.contains(outpoint))
+    }
+
+    fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
         if outpoint.txid == *GENESIS_TXID {
             return Some(Coin::genesis());
         }

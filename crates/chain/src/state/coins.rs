@@ -64,6 +64,16 @@ impl Coins {
         Ok(self.stored_output(outpoint)?.filter(is_unspent).map(|output| output.coin))
     }
 
+    /// The same even if it is spent.
+    pub(super) fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
+        for (height, block) in self.connected() {
+            if let Some(position) = block.position(&outpoint.txid) {
+                return block.coin(position, outpoint.vout, height);
+            }
+        }
+        Some(self.stored_output(outpoint).ok()??.coin)
+    }
+
     /// Where `txid` is, if it is confirmed.
     pub(super) fn locate(&self, txid: &Txid) -> Result<Option<TxLocation>, StoreError> {
         for (height, block) in self.connected() {
@@ -93,11 +103,6 @@ impl History {
 
     /// One such coin.
     pub fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
-        for (height, block) in self.0.connected() {
-            if let Some(position) = block.position(&outpoint.txid) {
-                return block.coin(position, outpoint.vout, height);
-            }
-        }
-        Some(self.0.stored_output(outpoint).ok()??.coin)
+        self.0.output(outpoint)
     }
 }

@@ -458,6 +458,10 @@ impl ChainView for Chain {
         self.coins.coin(outpoint).ok()?
     }
 
+    fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
+        self.coins.output(outpoint)
+    }
+
     fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
         self.locate(txid).map(|place| place.height)
     }

@@ -154,8 +154,11 @@ impl Pool {
     pub fn sendable(&self, txs: &[Tx], has_verified: bool, chain: &dyn ChainView) -> Vec<Tx> {
         let needs_coins = |tx: &Tx| !has_verified || policy::depends_on_coins(tx);
         let relatives = if txs.iter().any(needs_coins) { by_txid(txs) } else { BTreeMap::new() };
+        // A builder on another branch needs what has confirmed here, and so has spent its coins.
+        let confirmed =
+            |coin: &OutPoint| if has_verified { chain.output(coin) } else { chain.coin(coin) };
         let is_proven = |tx: &Tx| {
-            self.coins_of(tx, &relatives, chain).is_some_and(|coins| {
+            self.coins_from(tx, &relatives, confirmed).is_some_and(|coins| {
                 policy::check_anywhere(tx, &coins, &self.limits).is_ok()
                     && (has_verified || self.witness_answer(tx, &coins) == Some(Ok(())))
             })
@@ -228,13 +231,22 @@ impl Pool {
         relatives: &BTreeMap<Txid, &Tx>,
         chain: &dyn ChainView,
     ) -> Option<SmallVec<[Coin; 2]>> {
+        self.coins_from(tx, relatives, |outpoint| chain.coin(outpoint))
+    }
+
+    fn coins_from(
+        &self,
+        tx: &Tx,
+        relatives: &BTreeMap<Txid, &Tx>,
+        confirmed: impl Fn(&OutPoint) -> Option<Coin>,
+    ) -> Option<SmallVec<[Coin; 2]>> {
         let coin = |outpoint: OutPoint| {
             self.meter(COIN_OPS);
             let pooled = || Some(self.tx_at(self.slot_of(&outpoint.txid)?));
             match relatives.get(&outpoint.txid).copied().or_else(pooled) {
                 // A signature covers a coin's value and script, and not its height.
                 Some(parent) => parent.coin(outpoint.vout, 0),
-                None => chain.coin(&outpoint),
+                None => confirmed(&outpoint),
             }
         };
         tx.outpoints().map(coin).collect()

@@ -69,3 +69,12 @@ fn a_refusal_says_whether_a_block_could_hold_the_transaction() {
         assert_eq!(rig.refuse(reason, &[&tx]).is_policy, is_policy, "{reason}");
     }
 }
+
+#[test]
+fn a_confirmed_transaction_with_dust_is_sendable_if_it_keeps_the_policy() {
+    let dusty =
+        |index, fee_sat| spend([coin(index)]).fee_sat(fee_sat).pay(0, Script::faucet()).build();
+    let (mut rig, txs) = (Rig::new(), [dusty(0, 0), dusty(1, 1_000)]);
+    rig.mine(&refs(&txs));
+    assert_eq!(rig.pool.sendable(&txs, true, &rig.chain), txs[..1]);
+}
