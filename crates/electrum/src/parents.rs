@@ -1,7 +1,7 @@
 //! The broadcasts of one connection that lacked only fee.
 //!
 //! The node remembers those for their children, but in a memory that all strangers share and any can flood.
-//! So each connection keeps its own, and they are sent again just before a child.
+//! So each connection keeps its own, and sends them in one package with a child if the node has forgotten them.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -42,24 +42,26 @@ impl RefusedParents {
         self.charge.set(self.bytes);
     }
 
-    /// Takes out the ancestors of `child`, parents first.
-    pub fn take_ancestors(&mut self, child: &Tx) -> Vec<Tx> {
+    /// The ancestors of `child` that are kept.
+    pub fn ancestors_of(&mut self, child: &Tx) -> Vec<Tx> {
         self.trim();
-        let (mut found, mut room) = (Vec::new(), MAX_ANCESTORS);
-        self.collect(child, &mut found, &mut room);
-        found
+        let (mut family, mut next) = (vec![child], 0);
+        while let Some(&tx) = family.get(next) {
+            for number in tx.outpoints().filter_map(|coin| self.numbers.get(&coin.txid)) {
+                let (_, parent) = &self.kept[number];
+                if family.len() <= MAX_ANCESTORS
+                    && family.iter().all(|it| it.txid() != parent.txid())
+                {
+                    family.push(parent);
+                }
+            }
+            next += 1;
+        }
+        family.into_iter().skip(1).cloned().collect()
     }
 
-    fn collect(&mut self, child: &Tx, found: &mut Vec<Tx>, room: &mut usize) {
-        for coin in child.outpoints() {
-            if *room > 0
-                && let Some(parent) = self.take(coin.txid)
-            {
-                *room -= 1;
-                self.collect(&parent, found, room);
-                found.push(parent);
-            }
-        }
+    pub fn forget_ancestors_of(&mut self, child: &Tx) {
+        self.ancestors_of(child).iter().for_each(|tx| _ = self.take(tx.txid()));
     }
 
     fn trim(&mut self) {

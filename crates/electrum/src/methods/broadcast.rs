@@ -10,6 +10,7 @@ use bitcoin::hex::{DisplayHex, FromHex};
 use ferro_chain::Tx;
 use ferro_rpc::client::{CallError, Reply};
 use ferro_rpc::error::{Code, RpcError};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -23,6 +24,8 @@ use crate::session::{Caller, node_error};
 const SHORT_BROADCAST_DIGITS: usize = 8 << 10;
 /// The protocol has no way to lift `maxfeerate`, which would stop a small child from paying for a large parent.
 const NO_FEE_CAP: u8 = 0;
+/// The one reason for which a broadcast gets -25.
+const MISSING_INPUTS: &str = "bad-txns-inputs-missingorspent";
 /// For so long a node that is down or starting is tried again. ldk-node waits 5 s.
 const RETRY_TIME: Duration = Duration::from_secs(4);
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -41,6 +44,9 @@ struct Verdict {
 struct Member {
     txid: String,
     error: Option<String>,
+    /// One that was confirmed already has none.
+    #[serde(skip_serializing)]
+    fees: Option<IgnoredAny>,
 }
 
 /// A broadcast, as the node takes it.
@@ -49,8 +55,8 @@ struct Submission {
     raw: Box<RawValue>,
     /// A lone transaction that can be decoded.
     tx: Option<Tx>,
-    /// Whether it is a [parent that is sent again](crate::parents), of which the client hears nothing.
-    is_reminder: bool,
+    /// Its [refused ancestors](crate::parents), until they are sent with it.
+    ancestors: Vec<Tx>,
     is_verbose: bool,
     is_accepted: bool,
     outcome: Option<Outcome>,
@@ -63,34 +69,23 @@ pub async fn broadcast(caller: &Caller, calls: Vec<&Call>) -> Vec<Outcome> {
         if let Ok(submission) = &mut submission
             && let Some(tx) = submission.decode(caller).await
         {
-            let ancestors = caller.parents.lock().take_ancestors(tx);
-            all.extend(ancestors.into_iter().map(Submission::reminder).map(Ok));
+            submission.ancestors = caller.parents.lock().ancestors_of(tx);
         }
         all.push(submission);
     }
     let deadline = Instant::now() + RETRY_TIME;
     let (mut run, mut digits) = (Vec::new(), 0);
-    for family in all.split_inclusive_mut(|submission| !is_reminder(submission)) {
-        let family_digits = digits_of(family.iter().flatten());
-        digits += family_digits;
+    for submission in all.iter_mut().flatten() {
+        digits += submission.raw.get().len();
         if digits > SHORT_BROADCAST_DIGITS {
             submit(caller, std::mem::take(&mut run), deadline).await;
-            digits = family_digits;
+            digits = submission.raw.get().len();
         }
-        run.extend(family.iter_mut().flatten());
+        run.push(submission);
     }
     submit(caller, run, deadline).await;
     all.iter().flatten().for_each(|submission| submission.note_outcome(caller));
-    all.retain(|submission| !is_reminder(submission));
     all.into_iter().map(|submission| submission?.outcome.expect("each was submitted")).collect()
-}
-
-fn is_reminder(submission: &Result<Submission, RpcError>) -> bool {
-    submission.as_ref().is_ok_and(|submission| submission.is_reminder)
-}
-
-fn digits_of<'a>(submissions: impl Iterator<Item = &'a Submission>) -> usize {
-    submissions.map(|submission| submission.raw.get().len()).sum()
 }
 
 /// Lets the index catch up, so that other connections are likely to see what this one has broadcast.
@@ -101,7 +96,8 @@ pub async fn await_index(caller: &Caller) {
 /// Sending the same again does no harm.
 async fn submit(caller: &Caller, mut run: Vec<&mut Submission>, deadline: Instant) {
     while !run.is_empty() {
-        let is_short = digits_of(run.iter().map(|it| &**it)) <= SHORT_BROADCAST_DIGITS;
+        let is_short =
+            run.iter().map(|it| it.raw.get().len()).sum::<usize>() <= SHORT_BROADCAST_DIGITS;
         let lane = if is_short { Lane::ShortBroadcast } else { Lane::LongBroadcast };
         let turn = caller.client.enter(lane).await;
         let calls = Vec::from_iter(run.iter().map(|it| (it.method, (&it.raw, NO_FEE_CAP))));
@@ -120,9 +116,12 @@ async fn submit(caller: &Caller, mut run: Vec<&mut Submission>, deadline: Instan
             }
         }
         // A later one may have been refused for the lack of one that was not judged.
-        run.drain(..judged);
-        run.retain(|submission| !submission.is_accepted && Instant::now() < deadline);
-        if !run.is_empty() {
+        let grown =
+            Vec::from_iter((0..run.len()).filter(|at| run[*at].add_ancestors(*at == judged)));
+        run.drain(..grown.iter().copied().fold(judged, usize::min));
+        let may_retry = !grown.is_empty() || Instant::now() < deadline;
+        run.retain(|submission| !submission.is_accepted && may_retry);
+        if !run.is_empty() && grown.is_empty() {
             sleep(RETRY_GAP).await;
         }
     }
@@ -145,17 +144,30 @@ impl Submission {
             true => ("submitpackage", "raw_txs", call.optional(1, "verbose")?.unwrap_or(false)),
             false => ("sendrawtransaction", "raw_tx", false),
         };
-        Ok(Self { is_verbose, ..Self::plain(method, call.required(0, name)?) })
+        let (tx, ancestors, is_accepted, outcome) = Default::default();
+        Ok(Self {
+            method,
+            raw: call.required(0, name)?,
+            tx,
+            ancestors,
+            is_verbose,
+            is_accepted,
+            outcome,
+        })
     }
 
-    fn reminder(tx: Tx) -> Self {
-        let raw = json(tx.bytes().to_lower_hex_string()).expect("hex is plain data");
-        Self { tx: Some(tx), is_reminder: true, ..Self::plain("sendrawtransaction", raw) }
-    }
-
-    fn plain(method: &'static str, raw: Box<RawValue>) -> Self {
-        let (tx, is_reminder, is_verbose, is_accepted, outcome) = Default::default();
-        Self { method, raw, tx, is_reminder, is_verbose, is_accepted, outcome }
+    /// Makes it a package with its ancestors, if the node may have forgotten them. Returns whether it has. Sent
+    /// alone, one of them could be saved although its client has heard nothing but refusals.
+    fn add_ancestors(&mut self, lacks_verdict: bool) -> bool {
+        let lacks_inputs = matches!(&self.outcome, Some(Err(error)) if error.code == Code::Verify);
+        let is_due = !self.ancestors.is_empty() && (lacks_inputs || lacks_verdict);
+        if is_due {
+            let family =
+                std::mem::take(&mut self.ancestors).into_iter().rev().chain(self.tx.clone());
+            let hexes = Vec::from_iter(family.map(|tx| tx.bytes().to_lower_hex_string()));
+            (self.method, self.raw) = ("submitpackage", json(hexes).expect("hex is plain data"));
+        }
+        is_due
     }
 
     async fn decode(&mut self, caller: &Caller) -> Option<&Tx> {
@@ -167,12 +179,14 @@ impl Submission {
         self.tx.as_ref()
     }
 
-    /// Keeps it if it lacked only fee, and forgets its ancestors if it was accepted.
+    /// Keeps it and its ancestors afresh if it lacked only fee, and forgets them if it was accepted.
     fn note_outcome(&self, caller: &Caller) {
+        let mut parents = caller.parents.lock();
         match (&self.tx, &self.outcome) {
-            (Some(tx), Some(Ok(_))) => _ = caller.parents.lock().take_ancestors(tx),
+            (Some(tx), Some(Ok(_))) => parents.forget_ancestors_of(tx),
             (Some(tx), Some(Err(error))) if has_quote(error) => {
-                caller.parents.lock().keep(tx.clone())
+                let family = parents.ancestors_of(tx).into_iter().chain([tx.clone()]);
+                family.for_each(|tx| parents.keep(tx));
             }
             _ => {}
         }
@@ -187,6 +201,18 @@ impl Submission {
         let Verdict { package_msg, members, refusal } = serde_json::from_str(result.get())
             .map_err(|why| Code::Internal.because(format!("The node's verdict: {why}")))?;
         self.is_accepted = package_msg == "success";
+        if let Some(txid) = self.tx.as_ref().map(|tx| tx.txid().to_string())
+            && let Some(own) = members.values().find(|member| member.txid == txid)
+        {
+            let code = if package_msg == MISSING_INPUTS { Code::Verify } else { Code::Rejected };
+            return match &own.error {
+                Some(message) => Err(code.because(message).with_data(&refusal)),
+                None if own.fees.is_none() => {
+                    Err(Code::AlreadyConfirmed.because("Transaction outputs already in utxo set"))
+                }
+                None => json(txid),
+            };
+        }
         let errors = Vec::from_iter(members.into_values().filter(|member| member.error.is_some()));
         match self.is_accepted {
             _ if self.is_verbose => Ok(result),
