@@ -50,6 +50,9 @@ pub(crate) struct Parcel {
     /// Its names with carriers. It gets another each time that it sheds a confirmed member.
     pub keys: SmallVec<[Key; 1]>,
     pub answers: Answers,
+    /// When a builder last said that it holds or refuses it, and when it was last searched for.
+    pub answered_at: Moment,
+    pub searched_at: Option<Moment>,
     pub attempt: Option<Box<Attempt>>,
 }
 
@@ -80,9 +83,20 @@ pub(crate) struct Attempt {
     pub retries: u8,
     /// Whether any of those has sent anything, so that an answer may be to that.
     pub is_pursued: bool,
-    pub searched_at: Option<Moment>,
+    pub search: Option<Occasion>,
     /// The one carrier that it began with.
     pub carrier: Option<LinkId>,
+}
+
+/// What a search is for, which decides its budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Occasion {
+    /// Builders lack the parcel, and it has not been searched for since they started.
+    First,
+    /// The last search has brought no answer.
+    Retry,
+    /// Its answers are running out.
+    Renewal,
 }
 
 impl Parcel {

@@ -15,13 +15,13 @@ use ferro_wire::{LinkId, Moment};
 use crate::contents::request_bytes;
 
 /// The copies that one link's searches are assured of, in bytes a second and at once. A new link has none yet.
-const ASSURED_BYTES: (u64, u64) = (2 << 10, 1 << 20);
+pub(crate) const ASSURED_BYTES: (u64, u64) = (2 << 10, 1 << 20);
 /// What all links share beyond that.
 const SPARE_BYTES: (u64, u64) = (128 << 10, 1 << 20);
 /// A search counts as at least this many copies, since each of a builder's neighbours may bring it one.
-const LEAST_COPIES: usize = 16;
+pub(crate) const LEAST_COPIES: usize = 16;
 /// A search that comes again this soon has come by another link.
-const ECHO: Duration = Duration::from_secs(10);
+pub(crate) const ECHO: Duration = Duration::from_secs(10);
 
 /// Which of its neighbours' searches a carrier passes on.
 pub(crate) struct Searches {

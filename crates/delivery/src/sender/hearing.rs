@@ -124,6 +124,7 @@ impl Sender {
         if changes.is_newly_ready {
             self.courier.handle_return(bit);
             self.silences.end(bit);
+            self.searching.started_at = now;
         }
         self.ask_late_builder(builder, now);
         // A floor that only decays is left to the rounds.

@@ -5,7 +5,7 @@
 //! |---|---|---|
 //! | At once | the [`Courier`], or three carriers if that lacks links | one carrier, while gossip says nothing of it |
 //! | After each wait | all outbound peers, for the builders that are silent | the same |
-//! | After two, without a courier | a search by all gossip links | the same |
+//! | After two, without a courier | a search by all gossip links, and another every ten seconds | the same |
 //! | At last | | the courier, to those builders alone |
 //!
 //! This file takes parcels in and lets them go. `hearing` takes the builders' answers, `steps` has the timers,
@@ -34,7 +34,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::carried::{Asker, Doubt, FIRST_BYTES, QUESTIONS, RETRY_BYTES};
 pub use self::receipts::{BuilderRefusal, News, Receipts};
-use self::searching::VAIN_SEARCHES;
+use self::searching::Searching;
 use self::silences::Silences;
 use self::steps::{DOUBTFUL_PAYMENTS, LEAST_WAITS, Timers};
 use self::tallies::Tallies;
@@ -83,7 +83,7 @@ pub(crate) struct Sender {
     retries: [[Budget; 2]; Prospect::ALL.len()],
     questions: Budget,
     doubtful_payments: Budget,
-    searches: Budget,
+    searching: Searching,
     /// A member of each package that has lately come in no batch.
     pub lone: Generations<Txid, (), 256>,
     /// The batches whose signatures have been checked.
@@ -151,7 +151,7 @@ impl Sender {
             retries: Prospect::ALL.map(|_| RETRY_BYTES.map(budget)),
             questions: budget(QUESTIONS),
             doubtful_payments: budget(DOUBTFUL_PAYMENTS),
-            searches: budget(VAIN_SEARCHES),
+            searching: Searching::new(now),
             lone: Generations::default(),
             verified: Generations::default(),
             for_builders: Vec::new(),

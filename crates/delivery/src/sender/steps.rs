@@ -216,6 +216,7 @@ impl Sender {
         now: Moment,
     ) {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
+        parcel.answered_at = now;
         if parcel.is_confirmed {
             parcel.done |= builder & !parcel.answers.refusals.by(Refused::depends_on_tip);
             if parcel.done == BuilderSet::MAX {
@@ -252,12 +253,12 @@ impl Sender {
                 );
             }
         }
-        let searched_at = attempt.searched_at.filter(|_| attempt.answers_left == 1);
+        let search = attempt.search.filter(|_| attempt.answers_left == 1);
         attempt.answers_left = attempt.answers_left.saturating_sub(1);
         if attempt.silent == 0 {
             self.end_attempt(id);
         }
-        searched_at.into_iter().for_each(|then| self.note_found(then, now));
+        search.into_iter().for_each(|occasion| self.note_found(id, occasion, now));
     }
 
     pub(super) fn end_attempt(&mut self, id: ParcelId) {
@@ -481,10 +482,11 @@ impl Sender {
                 .take_if(|_| !is_blameless)
                 .into_iter()
                 .for_each(|carrier| self.neighbours.note_failure(carrier));
-            if self.parcels[&id].is_new && attempt.retries > 0 && attempt.searched_at.is_none() {
-                attempt.searched_at = self.search(id, missing, cx).then_some(now);
-            }
         }
+        let search_at = match attempt.retries {
+            0 => None,
+            _ => self.search((id, &mut attempt), [missing, expected], cx),
+        };
         let unreached = self.builders.unreached(missing, now.earlier_by(UNREACHED));
         if is_unheard && unreached == 0 && attempt.retries == 0 {
             let lag = &mut self.lags[usize::from(is_hurried)];
@@ -492,6 +494,7 @@ impl Sender {
         }
         (attempt.retries, attempt.resent) = (attempt.retries.saturating_add(1), 0);
         attempt.due_at = now + if attempt.retries > 3 { ROUND[1] } else { wait };
+        attempt.due_at = attempt.due_at.min(search_at.unwrap_or(Moment::NEVER));
         let pursued = if is_hurried {
             self.pursue_rescue(&mut attempt, [missing, lagging & direct], now)
         } else {

@@ -19,6 +19,7 @@ mod reorganizations;
 mod rig;
 mod rivals;
 mod rulings;
+mod searches;
 mod signatures;
 mod slow_disk;
 mod watching;
