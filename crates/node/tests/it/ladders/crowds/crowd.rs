@@ -12,6 +12,7 @@ pub const LAST_BLOCKS: u32 = 2;
 /// The outputs of a root that are left for bystanders.
 const SPARE_OUTPUTS: u32 = 2;
 pub const BYSTANDER_SAT: u64 = 200;
+pub const CLAIM_SAT: u64 = 300;
 
 /// What keeps a pool from holding all of a crowd.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +71,7 @@ impl Crowd {
         let spend = |vout| TxBuilder::new([Utxo::of(&root, vout)]).version(version);
         let ladder = |index: u32| {
             let has_claim = meeting == Meeting::Cluster && rng.random_ratio(1, 3);
-            let claim = has_claim.then(|| spend(index).fee_sat(300).build());
+            let claim = has_claim.then(|| spend(index).fee_sat(CLAIM_SAT).build());
             let delay = if has_claim { 0 } else { [0, 0, 0, 1, 3][rng.random_range(0..5)] };
             let child = |fee_coin| match &claim {
                 Some(claim) => TxBuilder::new([Utxo::of(claim, 0)]),

@@ -6,6 +6,7 @@
 
 mod checks;
 mod crowd;
+mod obstacles;
 mod venue;
 
 use ferro_chain::{ChainView, Script, Tx};
@@ -82,18 +83,8 @@ impl Trial for Crowds {
 impl Crowds {
     fn rest(&mut self) {
         let Self { venue, crowd, story, .. } = self;
-        venue.run_s(REST_S);
+        venue.run_s(REST_S, crowd);
         crowd.allow(|crowd, ladder| crowd.is_pressing(ladder, venue.chain()).then_some(TOP));
-        // A reorganization can bring any rival into any ladder's way.
-        crowd.allow(|crowd, ladder| {
-            // A claim makes the ladder twice the size of a rival.
-            let weight = 1 + u64::from(ladder.claim.is_some());
-            let rungs = crowd
-                .sent
-                .iter()
-                .filter_map(|(_, fee_sat)| ladder.rung_to_replace(weight * fee_sat));
-            rungs.max().filter(|_| crowd.is_contended(venue.chain()))
-        });
         for host in venue.keepers.clone() {
             for event in std::mem::take(&mut venue.rig.hosts[host].events) {
                 story.extend(crowd.note(&event).map(|text| format!("      at {host}: {text}")));
@@ -136,14 +127,13 @@ impl Crowds {
     fn arm(&mut self, at: usize, blocks: u32) {
         self.story.push(format!("arm {at} for {blocks} blocks"));
         let ladder = &mut self.crowd.ladders[at];
-        let (txs, rungs) = (Vec::from_iter(ladder.claim.clone()), ladder.rungs.clone());
-        let reply = self.venue.call(Call::Arm(Arming {
-            txs,
-            ladder: Some((rungs, blocks)),
-            funding: None,
-        }));
-        assert!(matches!(reply, Reply::Saved(SavedReply::Watching(Ok(_)))), "{reply:?}");
         ladder.deadline = Some(Deadline::AfterRoot(blocks));
+        let (txs, rungs) = (Vec::from_iter(ladder.claim.clone()), ladder.rungs.clone());
+        let reply = self.venue.call(
+            Call::Arm(Arming { txs, ladder: Some((rungs, blocks)), funding: None }),
+            &mut self.crowd,
+        );
+        assert!(matches!(reply, Reply::Saved(SavedReply::Watching(Ok(_)))), "{reply:?}");
     }
 
     fn submit(&mut self, at: usize, deadline_height: u32) {
@@ -153,13 +143,16 @@ impl Crowds {
         let is_bump = crowd.meeting == Meeting::Coin && crowd.ladders[at].deadline.is_none();
         let pooled = venue.keepers.clone().flat_map(|host| crowd.fees_sat(host, venue));
         let replaced_sat = pooled.max().filter(|_| is_bump).unwrap_or(0);
-        let ladder = &mut crowd.ladders[at];
+        let ladder = &crowd.ladders[at];
         let start = ladder.rung_to_replace(replaced_sat);
         let parents = [crowd.root.clone()].into_iter().chain(ladder.claim.clone()).collect();
         let call = LadderSubmission { parents, children: ladder.rungs.clone(), deadline_height };
-        match venue.call(Call::Ladder(call)) {
+        let pools = (0..venue.rig.hosts.len()).map(|host| venue.rig.node(host).pool());
+        let to_enter = pools.filter_map(|pool| crowd.rung_to_enter(ladder, pool)).max();
+        match venue.call(Call::Ladder(call), crowd) {
             Reply::Saved(SavedReply::Ladder(Ok(answer))) if answer.verdict.is_ok() => {
-                ladder.allowed = ladder.allowed.max(start.unwrap_or(0));
+                let ladder = &mut crowd.ladders[at];
+                ladder.allowed = ladder.allowed.max(start.max(to_enter).unwrap_or(0));
                 (ladder.deadline, crowd.is_out) = (Some(Deadline::Height(deadline_height)), true);
             }
             reply => assert!(start.is_none(), "a ladder is refused: {reply:?}"),
@@ -194,8 +187,9 @@ impl Crowds {
         }
         let fee_sat = victim.fee_sat(self.rng.random_range(0..TOP - 1)) + 500;
         let rival = victim.rival.clone().fee_sat(fee_sat).build();
+        // A keeper may outbid it in the turn in which it comes, so that no pool is seen to hold it.
         self.crowd.allow(|crowd, ladder| {
-            ladder.rung_to_replace(fee_sat).filter(|_| ladder.rungs == crowd.ladders[at].rungs)
+            ladder.rung_to_replace(fee_sat).filter(|_| crowd.excludes(&rival, ladder, chain))
         });
         self.push(&format!("a rival of {at} for {fee_sat} sat"), rival.clone());
         self.crowd.sent.push((rival, fee_sat));
@@ -243,25 +237,11 @@ impl Crowds {
         }
     }
 
-    /// A reorganization can leave the builders several children of a version 3 root. A node that starts takes only one,
-    /// and cannot tell the others from pins. That is the open bug unseen-bystander-raises-a-ladder.
-    fn allow_for_unseen_siblings(&mut self, host: usize) {
-        let Self { venue, crowd, .. } = self;
-        let is_pooled = |tx: &Tx| venue.rig.node(host).pool().contains(&tx.txid());
-        let strangers_sat: u64 =
-            crowd.sent.iter().filter(|(tx, _)| is_pooled(tx)).map(|(_, sat)| sat).sum();
-        if strangers_sat > 0 && crowd.root.version() == 3 && is_pooled(&crowd.root) {
-            let all_sat = strangers_sat + crowd.fees_sat(host, venue).sum::<u64>();
-            crowd.allow(|_, ladder| ladder.rung_to_replace(all_sat));
-        }
-    }
-
     fn restart(&mut self) {
         let host = self.rng.random_range(self.venue.keepers.clone());
         // A node that is all alone would lose the root, and have nobody to confirm its tip.
         if self.venue.rig.hosts.len() > 1 {
             self.story.push(format!("restart {host}"));
-            self.allow_for_unseen_siblings(host);
             self.venue.rig.kill(host, 0);
             self.venue.rig.start(host);
         }

@@ -3,16 +3,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ferro_chain::{Chain, Tx};
+use ferro_chain::{Chain, ChainView, Tx};
 use ferro_node::{Call, GroupRole, Reply};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::crowd::Crowd;
+use super::obstacles::CLUSTER_TXS;
 use crate::ladders::world::BLOCK_VBYTES;
 use crate::rig::{Rig, contact, network};
-
-/// So that a few ladders overfill a cluster.
-const CLUSTER_TXS: usize = 4;
 
 pub struct Venue {
     pub rig: Rig,
@@ -36,7 +35,7 @@ impl Venue {
             Self { rig: Rig::new(hosts, seed), builders: 0..builders, keepers, has_courier };
         venue.rig.delay = Duration::from_millis(rng.random_range(0..40));
         venue.rig.group_delay = Some(Duration::from_millis(rng.random_range(0..40)));
-        venue.run_s(15);
+        crate::fallback::run_ms(&mut venue.rig, 15_000);
         venue
     }
 
@@ -45,20 +44,36 @@ impl Venue {
         self.rig.node(0).chain()
     }
 
-    pub fn run_s(&mut self, seconds: u64) {
+    /// Lets time pass, and allows each ladder what any pool meanwhile gives it a reason for.
+    pub fn run_s(&mut self, seconds: u64, crowd: &mut Crowd) {
         let end = self.rig.now + Duration::from_secs(seconds);
-        while self.rig.turn(end).is_some() {}
+        let mut seen = vec![None; self.rig.hosts.len()];
+        loop {
+            for (host, seen) in seen.iter_mut().enumerate() {
+                let (pool, chain) = (self.rig.node(host).pool(), self.rig.node(host).chain());
+                let state = (pool.totals().stats.changes, chain.tip().hash);
+                if seen.replace(state) != Some(state) {
+                    crowd.allow(|crowd, ladder| {
+                        crowd.rung_to_enter(ladder, pool).filter(|_| crowd.is_due(ladder, chain))
+                    });
+                }
+            }
+            if self.rig.turn(end).is_none() {
+                return;
+            }
+        }
     }
 
     /// Calls the lone keeper or the leader, and waits for the reply.
-    pub fn call(&mut self, call: Call) -> Reply {
+    pub fn call(&mut self, call: Call, crowd: &mut Crowd) -> Reply {
         let leads = |host: &usize| {
             self.rig.node(*host).group().is_none_or(|group| group.role == GroupRole::Leader)
         };
         let host = self.keepers.clone().find(leads).expect("a group at rest has a leader");
         self.rig.replies.clear();
+        self.run_s(0, crowd);
         self.rig.call(host, call);
-        self.run_s(1);
+        self.run_s(1, crowd);
         self.rig.replies.pop_front().expect("the call is answered").1
     }
 

@@ -1,0 +1,103 @@
+//! Which strangers' transactions a pool has in a ladder's way, by the specification's rules.
+
+use ferro_chain::{ChainView, Tx};
+use ferro_pool::Pool;
+
+use super::crowd::{CLAIM_SAT, Crowd, Ladder};
+
+/// So that a few ladders overfill a cluster.
+pub const CLUSTER_TXS: usize = 4;
+
+/// A pooled descendant of the root.
+struct Kin<'a> {
+    tx: &'a Tx,
+    fee_sat: u64,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Claim,
+    Rung,
+    Stranger,
+}
+
+impl Crowd {
+    /// The rung with which a ladder must outbid a stranger in this pool. There is none if another ladder's rung would
+    /// have to go too, unless the stranger double-spends it.
+    pub fn rung_to_enter(&self, ladder: &Ladder, pool: &Pool) -> Option<usize> {
+        if ladder.rungs.iter().any(|rung| pool.contains(&rung.txid())) {
+            return None;
+        }
+        let conflicts = self.conflicts(ladder, pool);
+        let has = |kind| conflicts.iter().any(|it| it.kind == kind);
+        let is_rival =
+            |it: &Kin| it.kind == Kind::Stranger && shares_a_coin(it.tx, &ladder.rungs[0]);
+        let must_outbid = conflicts.iter().any(is_rival) || has(Kind::Stranger) && !has(Kind::Rung);
+        // A claim makes the ladder twice the size of a rival.
+        let weight = 1 + u64::from(ladder.claim.is_some() && !conflicts.iter().any(is_rival));
+        let total_sat: u64 = conflicts.iter().map(|it| it.fee_sat).sum();
+        ladder.rung_to_replace(weight * total_sat).filter(|_| must_outbid)
+    }
+
+    /// Whether a ladder is due, and no pool can hold both it and this child of the root.
+    pub fn excludes(&self, tx: &Tx, ladder: &Ladder, chain: &impl ChainView) -> bool {
+        let is_sibling =
+            self.root.version() == 3 && chain.confirmed_height(&self.root.txid()).is_none();
+        self.is_due(ladder, chain) && (is_sibling || shares_a_coin(tx, &ladder.rungs[0]))
+    }
+
+    fn conflicts(&self, ladder: &Ladder, pool: &Pool) -> Vec<Kin<'_>> {
+        let mut others = self.kin(pool);
+        others.retain(|it| Some(it.tx) != ladder.claim.as_ref());
+        let has_root = pool.contains(&self.root.txid());
+        if has_root && self.root.version() == 3 {
+            return others;
+        }
+        let mut conflicts =
+            Vec::from_iter(others.extract_if(.., |it| shares_a_coin(it.tx, &ladder.rungs[0])));
+        let room = CLUSTER_TXS - 2 - usize::from(ladder.claim.is_some());
+        // All are of one size. A claim shares a chunk with its child, which goes first.
+        let rate = |it: &Kin| {
+            let mate =
+                others.iter().find(|other| spends(it.tx, other.tx) || spends(other.tx, it.tx));
+            (it.fee_sat + mate.unwrap_or(it).fee_sat, it.kind == Kind::Claim)
+        };
+        let mut ranked =
+            Vec::from_iter(Vec::from_iter(others.iter().map(rate)).into_iter().zip(others));
+        ranked.sort_by_key(|(rate, _)| *rate);
+        ranked.truncate(if has_root { ranked.len().saturating_sub(room) } else { 0 });
+        conflicts.extend(ranked.into_iter().map(|(_, it)| it));
+        conflicts
+    }
+
+    fn kin(&self, pool: &Pool) -> Vec<Kin<'_>> {
+        let mut all = Vec::from_iter(self.sent.iter().map(|(tx, sat)| Kin {
+            tx,
+            fee_sat: *sat,
+            kind: Kind::Stranger,
+        }));
+        for ladder in &self.ladders {
+            all.extend(ladder.claim.iter().map(|tx| Kin {
+                tx,
+                fee_sat: CLAIM_SAT,
+                kind: Kind::Claim,
+            }));
+            let rung = |(at, tx)| Kin { tx, fee_sat: ladder.fee_sat(at), kind: Kind::Rung };
+            all.extend(ladder.rungs.iter().enumerate().map(rung));
+        }
+        all.retain(|it| pool.contains(&it.tx.txid()));
+        // The same rival may have been sent twice.
+        all.sort_by_key(|it| it.tx.txid());
+        all.dedup_by_key(|it| it.tx.txid());
+        all
+    }
+}
+
+fn shares_a_coin(a: &Tx, b: &Tx) -> bool {
+    a.outpoints().any(|coin| b.outpoints().any(|other| other == coin))
+}
+
+fn spends(child: &Tx, parent: &Tx) -> bool {
+    child.outpoints().any(|coin| coin.txid == parent.txid())
+}
