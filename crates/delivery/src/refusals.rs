@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use ferro_chain::Txid;
-use ferro_pool::{Reason, Refusal};
+use ferro_pool::{Advice, Reason, Refusal};
 use ferro_relay::heartbeats::bit_of;
 use ferro_wire::Moment;
 use ferro_wire::courier::BuilderSet;
@@ -55,6 +55,7 @@ struct Grounds {
     reason: Reason,
     detail: Option<Box<str>>,
     conflicts: Box<[Txid]>,
+    advice: Advice,
 }
 
 impl Refusals {
@@ -97,11 +98,11 @@ impl Refusals {
         has_room: bool,
         (at, height): (Moment, u32),
     ) -> bool {
-        let Refusal { reason, detail, conflicts, shortfall_sat, .. } = refusal;
+        let Refusal { reason, detail, conflicts, shortfall_sat, advice, .. } = refusal;
         let is_watched =
             (1..=MAX_TXIDS).contains(&conflicts.len()) && reason != Reason::MempoolMinFee;
         let mut grounds =
-            Grounds { reason, detail: Some(detail.into()), conflicts: conflicts.into() };
+            Grounds { reason, detail: Some(detail.into()), conflicts: conflicts.into(), advice };
         let find = |grounds: &Grounds| self.all().find(|other| *other.grounds == *grounds);
         if !has_room && find(&grounds).is_none() {
             grounds.detail = None;
@@ -165,9 +166,10 @@ impl Refused {
     }
 
     pub fn refusal(&self) -> Refusal {
-        let Grounds { reason, detail, conflicts } = &*self.grounds;
+        let Grounds { reason, detail, conflicts, advice } = &*self.grounds;
         Refusal {
             conflicts: conflicts.to_vec(),
+            advice: advice.clone(),
             shortfall_sat: self.shortfall_sat.map(u64::from),
             ..Refusal::new(*reason, detail.as_deref().unwrap_or("the details were not kept"))
         }

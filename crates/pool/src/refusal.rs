@@ -1,6 +1,7 @@
 //! Why a package was refused, and what would get it in.
 
 use std::fmt;
+use std::ops::Range;
 
 use ferro_chain::rules::TxError;
 use ferro_chain::{OutPoint, Tx, Txid};
@@ -29,6 +30,20 @@ pub struct Refusal {
     pub missing: Vec<OutPoint>,
     /// The positions of the members that are [`Reason::Unverified`].
     pub unverified: TxSet,
+    /// Only a peer that may be given a quote gets any.
+    pub advice: Advice,
+}
+
+/// What a builder's refusal for fee tells a ladder on another node. By default, nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Advice {
+    /// The positions of the conflicts that spend none of the package's coins.
+    pub indirect: Range<u16>,
+    /// The positions of those that another conflict spends from.
+    pub parents: Range<u16>,
+    /// If several of the offered transactions are childless, what the last of those must add to its fee. It is 0 if
+    /// no fee of that one is known to help.
+    pub bump_sat: Option<u64>,
 }
 
 impl Refusal {
@@ -44,7 +59,13 @@ impl Refusal {
             is_policy: false,
             missing: Vec::new(),
             unverified: TxSet::EMPTY,
+            advice: Advice::default(),
         }
+    }
+
+    /// What the last childless transaction must add to its fee. In a ladder's package that is the rung.
+    pub fn bump_sat(&self) -> Option<u64> {
+        self.advice.bump_sat.or(self.shortfall_sat).filter(|sat| *sat > 0)
     }
 
     /// A refusal for the fault of `tx`.

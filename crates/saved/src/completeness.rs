@@ -9,7 +9,7 @@ use super::disk::format::Serial;
 pub struct StoreId(pub [u8; 16]);
 
 /// The mark of a store that may lack what it has acknowledged. While it lasts, the node denies no txid, and
-/// its old ladders climb only for their deadlines: the lost records may have ended them.
+/// its old ladders outbid nothing that may be their own lost bumps, except for their deadlines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incomplete {
     /// What has happened.

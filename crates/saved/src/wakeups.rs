@@ -142,7 +142,7 @@ pub(super) fn builders_counted(
     let Some((slot, record)) = owner_of(reconciler, *id, *txid) else { return false };
     let Some(mut climb) = reconciler.ladders.get(slot) else { return false };
     if receipts.refusing.is_empty() {
-        if reconciler.ladders.note_delivery(slot, receipts, cx) {
+        if reconciler.ladders.note_delivery((slot, &record), receipts, cx) {
             reconciler.make_due(slot);
         }
     } else {

@@ -147,7 +147,7 @@ impl Exchange {
         let is_for_others = self.is_for_others(&request);
         let wants_quotes = request.is_urgent || is_for_others;
         let is_outbid = matches!(&finding, Finding::Refused(_, refusal)
-            if !refusal.conflicts.is_empty() || wants_quotes && refusal.shortfall_sat.is_some());
+            if !refusal.conflicts.is_empty() || wants_quotes && refusal.shortfall_sat.or(refusal.bump_sat()).is_some());
         let ground = if offer.fee_gain_sat.is_some() {
             self.signer.subscribe((link, &request), true, watches, cx.now);
             Some(Ground::New)

@@ -51,6 +51,8 @@ pub(super) struct Offer {
     is_large: bool,
     childless: Vec<Txid>,
     blockers: Vec<Txid>,
+    /// What its last childless transaction lacks, by the latest verdict that has that one.
+    bump_sat: Option<u64>,
     parts_left: usize,
     /// Those of the refused parts. They are tried one at a time, once every part has had its verdict.
     pieces: Vec<Pieces>,
@@ -166,6 +168,7 @@ impl Offer {
             is_large: false,
             childless,
             blockers,
+            bump_sat: None,
             parts_left,
             pieces: Vec::new(),
             piece: None,
@@ -208,10 +211,11 @@ impl Offer {
                     self.fail(Answer::refused(&refusal), [txid]);
                 }
             }
-            Outcome::Refused { refusal, .. } | Outcome::Invalid(refusal) => {
+            Outcome::Refused { mut refusal, .. } | Outcome::Invalid(mut refusal) => {
                 if let Some((tx, pieces)) = self.piece.as_ref().zip(self.pieces.last_mut()) {
                     return pieces.note_refusal(tx, &refusal);
                 }
+                self.advise(&verdict.txs, &mut refusal);
                 // What is joined only by confirmed members need not wait for the rest, and gets its own answer.
                 let parts = unconfirmed_parts(&verdict.txs, cx.view);
                 if parts.len() > 1 && cx.intake.is_open(self.origin) {
@@ -233,6 +237,19 @@ impl Offer {
                 cx.intake.charge(self.origin, verdict.cost_ops, cx.now, cx.outbox);
                 self.fail(Answer::Later, []);
             }
+        }
+    }
+
+    /// A ladder can raise only its rung, so the price of another part must not pass for the rung's, or hide it.
+    fn advise(&mut self, part: &[Tx], refusal: &mut Refusal) {
+        if part.iter().any(|tx| self.childless.last() == Some(&tx.txid())) {
+            self.bump_sat = refusal.bump_sat();
+            if self.bump_sat.is_some() && matches!(self.answer, Answer::Refused(_)) {
+                // This refusal is about to take the place of that one.
+                self.answer = Answer::Holding;
+            }
+        } else {
+            refusal.advice.bump_sat = Some(self.bump_sat.unwrap_or(0));
         }
     }
 

@@ -55,6 +55,8 @@ pub struct Resolver<'a> {
     pub outlook: Outlook,
     pub chain: &'a dyn ChainView,
     pub tip: Tip,
+    /// The position of a member that counts as new even if it is pooled, as a bump of it would.
+    pub bumped: Option<usize>,
 }
 
 impl Resolver<'_> {
@@ -69,7 +71,7 @@ impl Resolver<'_> {
             let tx = &package.txs[position];
             self.pool.meter(TX_OPS);
             self.pool.prefetch_for(tx);
-            if let Some(slot) = self.pooled(&tx.txid()) {
+            if let Some(slot) = self.pooled(&tx.txid()).filter(|_| self.bumped != Some(position)) {
                 resolved.pooled.push(Twin { tx, position, slot });
                 continue;
             }
@@ -186,6 +188,12 @@ impl Resolved<'_> {
         };
         let detail = format!("it pays {} sat for {} vbytes", new.fee_sat, new.tx.vsize());
         Err(Refusal::of(new.tx, Reason::MaxFeeExceeded, detail))
+    }
+
+    /// The newcomer at this position in the package, if it can pay more. Only a child can pay for ephemeral dust.
+    pub fn payer(&self, position: usize) -> Option<usize> {
+        (self.newcomers.iter())
+            .position(|new| new.position == position && policy::ephemeral_dust(new.tx).is_none())
     }
 
     /// A member of every cluster that the package could change.

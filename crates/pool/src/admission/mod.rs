@@ -1,6 +1,7 @@
 //! Judging a package, and letting it in. The crate's tour lists the steps.
 
 mod accepted;
+mod advice;
 mod fees;
 mod going_price;
 mod inputs;
@@ -33,7 +34,7 @@ pub use work::Sender;
 
 use crate::eviction::Outlook;
 use crate::stored::{Locks, Stored};
-use crate::{AddCause, Pool, Refusal, RemoveCause, policy};
+use crate::{AddCause, Pool, Refusal, RemoveCause};
 
 /// After this many transactions have been staged for one package, only two ways are still tried:
 /// swapping all its lighter witnesses, and swapping none. Otherwise a refused package with 63
@@ -66,6 +67,19 @@ pub struct Options {
 impl Options {
     fn are_signatures_first(self) -> bool {
         self.quote && self.sender == Sender::Local
+    }
+
+    /// The operations that a quote may take.
+    fn quote_ops(self) -> u64 {
+        match self.sender {
+            Sender::Local if self.quote => u64::MAX,
+            Sender::Local => 0,
+            Sender::Peer { quote_ops } => quote_ops,
+        }
+    }
+
+    fn wants_advice(self) -> bool {
+        self.sender != Sender::Local && self.quote_ops() > 0
     }
 }
 
@@ -243,17 +257,16 @@ impl Pool {
         if let Some(max) = options.max_feerate {
             resolved.check_max_feerate(max)?;
         }
-        let quote_ops = match options.sender {
-            Sender::Local if options.quote => u64::MAX,
-            Sender::Local => 0,
-            Sender::Peer { quote_ops } => quote_ops,
-        };
-        let payer = package.only_childless(options.own_txs).filter(|_| quote_ops > 0);
-        // No fee can be added to a transaction with ephemeral dust: only a child can pay for it.
-        let payer = (resolved.newcomers.iter()).position(|new| {
-            Some(new.position) == payer && policy::ephemeral_dust(new.tx).is_none()
-        });
-        let chosen = self.choose(&mut proposals, outlook, payer.zip(Some(quote_ops)))?;
+        let (only_child, quote_ops) =
+            (package.only_childless(options.own_txs), options.quote_ops());
+        let payer = only_child.filter(|_| quote_ops > 0).and_then(|at| resolved.payer(at));
+        let chosen = self.choose((&resolved, &mut proposals), outlook, payer, options);
+        let chosen = chosen.map_err(|mut refusal| {
+            if only_child.is_none() && options.wants_advice() {
+                refusal.advice.bump_sat = self.quote_last_child(package, chain, outlook, quote_ops);
+            }
+            refusal
+        })?;
         Ok(Plan { resolved, proposal: Some(proposals.swap_remove(chosen)), needs_drain })
     }
 
@@ -272,7 +285,7 @@ impl Pool {
     }
 
     fn resolver<'a>(&'a self, chain: &'a dyn ChainView, outlook: Outlook) -> Resolver<'a> {
-        Resolver { pool: self, outlook, chain, tip: chain.tip() }
+        Resolver { pool: self, outlook, chain, tip: chain.tip(), bumped: None }
     }
 
     /// Finishes whatever linearizing the verdict could depend on. There is no budget here: one that
@@ -316,13 +329,13 @@ impl Pool {
         }
     }
 
-    /// The first proposal that pays enough. If none does, `quote` has the newcomer to quote for,
-    /// and the operations that this may take.
+    /// The first proposal that pays enough. If none does, the quote is for the newcomer `payer`.
     fn choose(
         &mut self,
-        proposals: &mut [Proposal],
+        (resolved, proposals): (&Resolved, &mut [Proposal]),
         outlook: Outlook,
-        quote: Option<(usize, u64)>,
+        payer: Option<usize>,
+        options: Options,
     ) -> Result<usize, Refusal> {
         let (limits, index) = (&self.limits, self.graph.index());
         let mut judge = FeeJudge { limits, outlook, index, solver: &mut self.solver };
@@ -342,10 +355,13 @@ impl Pool {
         let mut refusal =
             Refusal::new(underpaid.reason, judge.describe(&proposals[way], underpaid));
         refusal.feerate = Some(underpaid.feerate);
-        if let Some((payer, quote_ops)) = quote {
-            refusal.shortfall_sat = judge.quote(proposals, payer, quote_ops);
+        if let Some(payer) = payer {
+            refusal.shortfall_sat = judge.quote(proposals, payer, options.quote_ops());
         }
         refusal.conflicts = conflict_txids(self, &proposals[way].stage);
+        if options.wants_advice() {
+            refusal.advice = self.explain(&mut refusal.conflicts, &proposals[way].stage, resolved);
+        }
         Err(refusal)
     }
 

@@ -54,6 +54,11 @@ impl<'a> Package<'a> {
         childless.first().filter(|_| childless.len() == 1)
     }
 
+    /// The last member that no other spends.
+    pub fn last_childless(&self) -> Option<usize> {
+        (TxSet::below(self.txs.len()) - self.with_children).iter().last()
+    }
+
     pub fn vbytes(&self) -> u64 {
         total_vbytes(self.txs)
     }

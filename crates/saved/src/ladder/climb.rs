@@ -14,6 +14,7 @@ use ferro_wire::Moment;
 use super::base::Base;
 use super::fellows::Fellows;
 use super::outcome::{Choice, Hindrance};
+use super::trust::Trust;
 use crate::context::Context;
 use crate::disk::progress::Progress;
 use crate::record::Record;
@@ -49,6 +50,7 @@ pub(crate) struct Climb {
     pub opening: Option<u8>,
     /// Since when this follower has waited for its leader to let it go to the top.
     pub(super) pressed_since: Option<Moment>,
+    pub trust: Trust,
 }
 
 /// What a ladder [still waits for](super::doubts) before it heeds a refusal.
@@ -73,6 +75,7 @@ impl Climb {
             acceptable_on: None,
             opening: None,
             pressed_since: None,
+            trust: Trust::default(),
             steady_until,
             since,
             waits_on,
@@ -212,7 +215,7 @@ impl Climb {
         // A price that no rung meets is ignored: climbing would only cost more once the pin is gone. A refusal
         // with no quote may be for such a price.
         let rung_to_pay = |refusal: &Refusal| {
-            let needed_sat = fees_sat[shown]?.saturating_add(refusal.shortfall_sat?);
+            let needed_sat = fees_sat[shown]?.saturating_add(refusal.bump_sat()?);
             fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|fee_sat| fee_sat >= needed_sat))
         };
         let (mut behind, mut is_put_off) = (0, false);
@@ -235,7 +238,7 @@ impl Climb {
         };
         let refusals = receipts.refusing.iter().filter(|(_, refusal)| refusal.reason.is_fee());
         let mut asked: Vec<_> = refusals.filter_map(|(_, refusal)| request(refusal)).collect();
-        self.note_receipts(receipts, behind, cx);
+        self.note_receipts(record, receipts, behind, cx);
         asked.sort_unstable_by(|a, b| b.cmp(a));
         let is_rash = (2..20).contains(&builder_count)
             && asked.first().is_some_and(|(most, _)| *most > self.lone_reach());
@@ -249,7 +252,14 @@ impl Climb {
     }
 
     /// Notes whether the builders hold its rung. `behind` of them hold another ladder in its place.
-    pub(super) fn note_receipts(&mut self, receipts: &Receipts, behind: usize, cx: &Context<'_>) {
+    pub(super) fn note_receipts(
+        &mut self,
+        record: &Record,
+        receipts: &Receipts,
+        behind: usize,
+        cx: &Context<'_>,
+    ) {
+        self.trust.hear(record, receipts, cx.clock.now);
         let answers = receipts.holding + receipts.refusing.len();
         self.is_held = (answers > 0).then_some(2 * receipts.holding >= answers);
         self.behind_at_height = (2 * behind > answers).then(|| cx.tip_height());

@@ -1,8 +1,8 @@
 //! Builders' refusals that a ladder heeds only after a while, since they may be about to be explained.
 //!
-//! A builder names its conflicts by txid. If it names another ladder's rung and a transaction that this node lacks, that
-//! may be a rival or a pin, which must be outbid. More often it is a bystander that has reached the builder first, and
-//! ladders that outbid each other for it would be on their top rungs within a few round trips.
+//! A builder names its conflicts by txid. If it names another ladder's rung and a transaction that this node lacks, and
+//! its [advice](ferro_pool::Advice) does not clear that, it is a rival or a pin, which must be outbid. But the builder may
+//! give no advice, and ladders that outbid each other for a bystander would be on their top rungs within a few round trips.
 //!
 //! A group's follower doubts every refusal. Its conflict may be a ladder that the leader has only just saved.
 

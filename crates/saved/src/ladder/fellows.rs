@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_pool::{Reason, Refusal};
+use ferro_pool::{Advice, Reason, Refusal};
 use ferro_wire::courier::Priority;
 
 use crate::ancestors::{find_tx, parents, pooled_tx};
@@ -34,7 +34,7 @@ pub(crate) struct Ahead {
     pub priority: Priority,
     /// Whether a block that passes them over raises them all.
     pub can_climb: bool,
-    /// Whether there is another conflict, which this node lacks. That may be anything.
+    /// Whether a conflict that this node lacks may be a rival or a pin.
     pub has_unknown: bool,
 }
 
@@ -50,6 +50,7 @@ impl Fellows<'_> {
         let others = refusal.conflicts.iter().filter(|txid| ladder.find(txid).is_none());
         let mut unexplained = BTreeSet::from_iter(others.clone().copied());
         let (mut ahead, mut rungs) = (Vec::new(), BTreeSet::new());
+        let mut fellows_parents = BTreeSet::new();
         for txid in others {
             let Some((fellow, rung)) = self.owner_of(*txid) else { continue };
             let chunk = cx.pool.key_of(txid).and_then(|key| cx.pool.chunk_feerate(key));
@@ -66,6 +67,7 @@ impl Fellows<'_> {
             for tx in fellow.ancestors.iter().filter(|tx| !double_spends(ladder, tx)) {
                 unexplained.remove(&tx.txid());
             }
+            fellows_parents.extend(fellow.package(rung).chain(&fellow.ancestors).flat_map(parents));
             rungs.insert(*txid);
             ahead.push((priority, rung + 1 < fellow.rung_count()));
         }
@@ -77,16 +79,20 @@ impl Fellows<'_> {
                 && find_tx(&ladder.ancestors, &tx.txid()).is_none()
                 && tx.outpoints().any(|coin| coins.contains(&coin))
         };
-        let mut has_unknown = false;
-        for txid in unexplained {
-            match self.known_tx(txid, cx) {
+        let (Advice { indirect, parents: spent, .. }, mut has_unknown) = (&refusal.advice, false);
+        let conflicts = || (0..=u16::MAX).zip(&refusal.conflicts);
+        for (at, txid) in conflicts().filter(|(_, txid)| unexplained.contains(*txid)) {
+            match self.known_tx(*txid, cx) {
                 Some(tx) if is_rival(&tx) || parents(&tx).any(|it| rungs.contains(&it)) => {
                     return None;
                 }
                 Some(_) => {}
-                None => has_unknown = true,
+                None => has_unknown |= !indirect.contains(&at),
             }
         }
+        has_unknown |= conflicts().any(|(at, txid)| {
+            spent.contains(&at) && rungs.contains(txid) && !fellows_parents.contains(txid)
+        });
         Some(Ahead {
             priority,
             can_climb: ahead.iter().all(|(_, can_climb)| *can_climb),

@@ -4,7 +4,7 @@
 //! other nodes only ever raise. [`base`] says which blocks are too old to. [`choice`] picks the rung
 //! to show, given that and the pool. [`fellows`] keeps the ladders of one node from outbidding each other,
 //! and [`doubts`] from doing so for a transaction that the node has yet to see. [`consent`] says how far a
-//! group lets one member go.
+//! group lets one member go, and [`trust`] what an old ladder may outbid after a loss.
 
 pub(super) mod base;
 pub(super) mod choice;
@@ -13,6 +13,7 @@ pub(super) mod consent;
 mod doubts;
 pub(super) mod fellows;
 pub(super) mod outcome;
+mod trust;
 pub(super) mod vetting;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use ferro_wire::courier::Priority;
 
 use super::catalog::RecordSlot;
 use super::context::Context;
+use super::record::Record;
 use super::work_queue::Urgency;
 use climb::{BLOCKS_ON_TOP, Climb};
 use doubts::Doubts;
@@ -126,13 +128,13 @@ impl Ladders {
     /// No builder refuses a ladder's rung. Returns whether it must be reconciled for their blocks to raise it.
     pub(super) fn note_delivery(
         &mut self,
-        slot: RecordSlot,
+        (slot, record): (RecordSlot, &Record),
         receipts: &Receipts,
         cx: &Context<'_>,
     ) -> bool {
         let Some(Ladder { climb, .. }) = self.by_slot.get_mut(&slot) else { return false };
         self.doubts.forget(slot);
-        climb.note_receipts(receipts, 0, cx);
+        climb.note_receipts(record, receipts, 0, cx);
         climb.progress.counted_height.is_none() && self.climbing.contains(&slot)
     }
 

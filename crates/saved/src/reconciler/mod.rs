@@ -531,8 +531,11 @@ impl Reconciler {
         let mut choice = review(&ladder, &mut climb, cx);
         choice.blockers.is_incomplete |= is_doubting;
         let is_pressing = self.ladders.urgency(slot) == Urgency::Pressing;
-        if !is_pressing && self.incomplete.is_some_and(|mark| mark.doubts(entry.serial)) {
-            let rung = climb.known(record, cx);
+        if !is_pressing
+            && self.incomplete.is_some_and(|mark| mark.doubts(entry.serial))
+            && let rung = climb.known(record, cx)
+            && climb.trust.suspects_bump(record, &outlook.rungs[rung].unconfirmed, cx)
+        {
             choice = Choice { rung, alarm: None, blockers: Blockers::default(), ..choice };
         } else if let Some(log) = cx.log.as_deref() {
             climb.opening =

@@ -4,6 +4,7 @@ mod beaten;
 mod fellows;
 mod hindrances;
 mod telling;
+mod trust;
 
 use std::time::Duration;
 

@@ -1,5 +1,6 @@
 //! The courier's messages and their bytes.
 
+mod advice;
 mod builder_set;
 mod check;
 mod parcel_id;
@@ -91,28 +92,33 @@ impl Answer {
 
 /// The part of a refusal that travels.
 pub fn abridged(refusal: &Refusal) -> Box<Refusal> {
-    let detail = &refusal.detail[..refusal.detail.floor_char_boundary(MAX_DETAIL_BYTES)];
+    let (shortfall_sat, advice) = (refusal.shortfall_sat, refusal.advice.clone());
+    let room = MAX_DETAIL_BYTES - advice::suffix_of(&advice).len();
+    let detail = &refusal.detail[..refusal.detail.floor_char_boundary(room)];
     let conflicts = refusal.conflicts.iter().take(MAX_CONFLICTS).copied().collect();
     let plain = Refusal::new(refusal.reason, detail.to_owned());
-    Box::new(Refusal { conflicts, shortfall_sat: refusal.shortfall_sat, ..plain })
+    Box::new(Refusal { conflicts, shortfall_sat, advice, ..plain })
 }
 
 pub(crate) fn read_refusal(reader: &mut Reader<'_>) -> Result<Box<Refusal>, WireError> {
     let reason = Reason::from_code(reader.u8()?).ok_or(WireError::Invalid("reason"))?;
     let shortfall_sat = Some(reader.varint()?).filter(|sat| *sat > 0);
     let conflicts = reader.list(MAX_CONFLICTS, Reader::txid)?;
-    let detail = String::from_utf8(reader.list(MAX_DETAIL_BYTES, Reader::u8)?);
-    let detail = detail.map_err(|_| WireError::Invalid("text"))?;
-    Ok(Box::new(Refusal { conflicts, shortfall_sat, ..Refusal::new(reason, detail) }))
+    let text = String::from_utf8(reader.list(MAX_DETAIL_BYTES, Reader::u8)?);
+    let text = text.map_err(|_| WireError::Invalid("text"))?;
+    let (detail, advice) = advice::split(&text);
+    Ok(Box::new(Refusal { conflicts, shortfall_sat, advice, ..Refusal::new(reason, detail) }))
 }
 
 pub(crate) fn write_refusal<'w, W: Writer>(writer: &'w mut W, refusal: &Refusal) -> &'w mut W {
+    let suffix = advice::suffix_of(&refusal.advice);
     writer
         .u8(refusal.reason.code())
         .varint(refusal.shortfall_sat.unwrap_or(0))
         .list(&refusal.conflicts, Writer::txid)
-        .varint(refusal.detail.len() as u64)
+        .varint((refusal.detail.len() + suffix.len()) as u64)
         .bytes(refusal.detail.as_bytes())
+        .bytes(suffix.as_bytes())
 }
 
 pub(crate) fn read_parcel(reader: &mut Reader<'_>) -> Result<Arc<[Tx]>, WireError> {

@@ -1,5 +1,6 @@
 //! A ladder at a relay, among real builders and with real timestamps.
 
+mod advice;
 mod counting;
 mod crowds;
 mod cut_off;

@@ -1,5 +1,7 @@
 //! Other ladders that are too cheap for the next block, or that only the builders have room for.
 
+use ferro_pool::Advice;
+
 use super::hindrances::{FAR, assert_all_on_first_rungs, outbid_by, relay, rungs};
 use crate::tests::*;
 
@@ -34,30 +36,30 @@ fn calls_at_a_full_relay_raise_no_ladder_over_another() {
 }
 
 /// The rung of a ladder whose builder names another ladder and a payment, of which gossip may tell a little later.
-fn rung_beside_a_builders_bystander(is_gossiped: bool) -> usize {
+fn rung_beside_a_builders_bystander(is_gossiped: bool, advice: Advice) -> usize {
     let mut rig = relay();
     let payout = spend(&[coin(0)], 20_000).outputs(3).build();
     let [own, other, payments] =
         [0, 1, 2].map(|vout| rungs(spend(&[Utxo::of(&payout, vout)], 0), 1_000));
     [&own, &other].into_iter().for_each(|rungs| rig.save_ladder(&[&payout], rungs, FAR));
-    rig.hear_of(&own, outbid_by(&[&other[0], &payments[0]], Some(1_200)));
+    let refusal = outbid_by(&[&other[0], &payments[0]], Some(1_200));
+    rig.hear_of(&own, refusal.map(|refusal| Refusal { advice, ..refusal }));
     assert!(!is_gossiped || rig.relay(&[&payments[0]]));
     rig.place_of(&own).0
 }
 
 #[test]
 fn a_bystander_that_reaches_the_builder_first_starts_no_fight() {
-    assert_eq!(rung_beside_a_builders_bystander(true), 0);
+    assert_eq!(rung_beside_a_builders_bystander(true, Advice::default()), 0);
 }
 
 #[test]
-#[should_panic(expected = "known bug unseen-bystander-raises-a-ladder")]
 fn a_bystander_that_never_reaches_the_node_starts_no_fight() {
-    assert_eq!(
-        rung_beside_a_builders_bystander(false),
-        0,
-        "known bug unseen-bystander-raises-a-ladder"
-    );
+    // A bystander, a rival, and a pin on the other ladder's rung.
+    let rungs = [(0..2, 0..0), (0..1, 0..0), (0..2, 0..1)].map(|(indirect, parents)| {
+        rung_beside_a_builders_bystander(false, Advice { indirect, parents, bump_sat: None })
+    });
+    assert_eq!(rungs, [0, 2, 2]);
 }
 
 #[test]

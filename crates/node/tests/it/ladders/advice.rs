@@ -1,0 +1,87 @@
+//! Ladders whose conflicts only the builders hold.
+
+use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_node::{Call, LadderSubmission};
+
+use super::FAR_DEADLINE;
+use super::world::{BLOCK_VBYTES, World};
+use crate::rig::network;
+
+/// The parent has three outputs, and the rungs spend the first.
+fn world(has_courier: bool, cluster_txs: usize) -> World {
+    let mut hosts = network(2, 1, BLOCK_VBYTES, has_courier);
+    hosts.iter_mut().for_each(|host| host.pool.cluster_txs = cluster_txs);
+    let mut world = World::on(hosts, 1, 1);
+    world.parent = TxBuilder::new([Utxo::genesis(0)]).outputs(3).fee_sat(9_000).build();
+    world.rungs = rungs_on(Utxo::of(&world.parent, 0));
+    world
+}
+
+fn pay(coin: Utxo, fee_sat: u64) -> Tx {
+    TxBuilder::new([coin]).fee_sat(fee_sat).build()
+}
+
+fn rungs_on(coin: Utxo) -> Vec<Tx> {
+    (1..=12).map(|it| pay(coin.clone(), it * 1_000)).collect()
+}
+
+fn submit(world: &mut World, parents: &[&Tx], children: Vec<Tx>) {
+    let parents = parents.iter().copied().cloned().collect();
+    let ladder = LadderSubmission { parents, children, deadline_height: FAR_DEADLINE };
+    world.rig.call(world.wallet, Call::Ladder(ladder));
+    world.run_s(10);
+}
+
+#[test]
+fn a_rival_of_a_side_member_is_outbid_by_the_cheapest_rung_that_can_or_not_at_all() {
+    // The diagram improves only once the rung pays more than the rival.
+    for (has_courier, is_confirmed, rival_sat, rung) in [
+        (true, false, 9_500, 9),
+        (false, false, 9_500, 9),
+        (true, true, 9_500, 9),
+        (true, false, 90_000, 0),
+        (true, true, 90_000, 0),
+    ] {
+        let mut world = world(has_courier, 64);
+        let (parent, rungs) = (world.parent.clone(), world.rungs.clone());
+        if is_confirmed {
+            world.mine_at(0, Some(vec![parent.clone()]));
+        }
+        let side = pay(Utxo::of(&parent, 1), 7_000);
+        submit(&mut world, &[&parent, &side], rungs);
+        let rival = pay(Utxo::of(&parent, 1), rival_sat);
+        world.pool_only_at(&[0, 1], &[vec![rival]]);
+        world.run_s(if has_courier { 0 } else { 10 });
+        let has_side = world.rig.node(0).pool().contains(&side.txid());
+        assert_eq!(
+            (world.rung_at(0), has_side),
+            (Some(rung), rung > 0),
+            "{has_courier} {is_confirmed}"
+        );
+    }
+}
+
+/// Only a builder has room for neither both ladders nor the bystanders, since its relay has not seen those.
+#[test]
+fn bystanders_that_never_reach_the_node_start_no_fight() {
+    let mut world = world(true, 6);
+    let parent = world.parent.clone();
+    let first = pay(Utxo::of(&parent, 2), 200);
+    let claims = [0, 1].map(|vout| pay(Utxo::of(&parent, vout), 900));
+    let second = pay(Utxo::of(&claims[0], 0), 200);
+    let third = pay(Utxo::of(&second, 0), 200);
+    submit(&mut world, &[&parent, &claims[1]], rungs_on(Utxo::of(&claims[1], 0))[3..].into());
+    world.rig.carries_gossip = false;
+    (0..2).for_each(|builder| world.rig.push_as_stranger(builder, &[vec![first.clone()]]));
+    world.run_s(1);
+
+    world.rungs = rungs_on(Utxo::of(&third, 0));
+    let rungs = world.rungs.clone();
+    submit(&mut world, &[&parent, &claims[0], &second, &third], rungs);
+    let climbs = world.rig.hosts[world.wallet].events.iter();
+    assert_eq!(
+        climbs.filter(|it| matches!(it.kind, ferro_node::EventKind::Climbed { .. })).count(),
+        0
+    );
+}
