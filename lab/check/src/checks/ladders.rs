@@ -12,10 +12,6 @@ use crate::line::Line;
 use crate::outages::Outages;
 use crate::{Check, History, Report};
 
-/// A ladder keeps the base of its rung and of the one before. After two climbs, a third block that
-/// was made before the builders could answer again may be free.
-const BASES: usize = 2;
-
 pub(super) struct Ladders<'a> {
     history: &'a History,
     outages: &'a Outages<'a>,
@@ -202,7 +198,7 @@ impl<'a> Ladders<'a> {
                 self.outages.heard_builders_us(*node, told_us.into_iter().chain(seen_us).min()?);
             let blocks =
                 (then.height + 1..=branch.height()).filter(|height| made_us(*height) >= based_us);
-            Some(rung + blocks.count().min(BASES))
+            Some(rung + blocks.count())
         };
         let due = (then.rung.saturating_sub(1)..=then.rung).filter_map(due_from).max();
         due.unwrap_or(0).min(rungs.len() - 1)
