@@ -7,7 +7,7 @@ use ferro_pool::{Reason, Refusal};
 use ferro_relay::connected_parts;
 
 use super::Alarm;
-use super::climb::Climb;
+use super::climb::{Climb, pooled_rung};
 use super::fellows::{Ahead, Fellows, double_spends, safe_price};
 use super::outcome::{Choice, Hindrance};
 use crate::chain_status::Outlook;
@@ -49,8 +49,8 @@ pub(crate) fn review(ladder: &Contender<'_>, climb: &mut Climb, cx: &mut Context
 }
 
 /// Of an open ladder's rungs from its least up, the cheapest acceptable one that makes the next block.
-/// Failing that, the dearest acceptable one, even below that. Failing that too, the one that would
-/// be tried first: the builders' pools may take what this one does not. It never goes past a rung
+/// Failing that, the dearest acceptable one, even below that, unless the builders refuse it. Failing that too, the one
+/// that would be tried first: the builders' pools may take what this one does not. It never goes past a rung
 /// that only its [`Fellows`] keep out of the next block.
 fn choose(ladder: &Contender<'_>, climb: &Climb, cx: &mut Context<'_>) -> Choice {
     let outlook = ladder.outlook;
@@ -80,9 +80,13 @@ fn choose(ladder: &Contender<'_>, climb: &Climb, cx: &mut Context<'_>) -> Choice
         }
         acceptable = Some((rung, feerate));
     }
+    let pooled = pooled_rung(ladder.record, cx);
     let mut try_rung =
         |rung: &usize| Some((*rung, ladder.feerate_if_accepted(*rung, &mut blockers, cx).ok()??));
-    let acceptable = acceptable.or_else(|| below.iter().rev().find_map(&mut try_rung));
+    // Its descendants may pin a rung in this pool alone. A builder that has them too keeps it, whatever is shown.
+    let refused = pooled.filter(|rung| is_outbid && *rung < climb.asked.into());
+    let mut lower = below.iter().rev().filter(|rung| Some(**rung) != refused);
+    let acceptable = acceptable.or_else(|| lower.find_map(&mut try_rung));
     let refused = behind.map(|(rung, _)| rung).or(above.first().or(below.last()).copied());
     let rung = acceptable.map(|choice| choice.0).or(refused).expect("some rung is open");
     let hindrance = match behind {

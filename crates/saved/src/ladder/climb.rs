@@ -44,6 +44,8 @@ pub(crate) struct Climb {
     pub(super) acceptable_on: Option<BlockHash>,
     /// Whether builders held it, and at least as many as refused it, at their last news.
     is_held: Option<bool>,
+    /// The highest rung that their refusals have called for.
+    pub(super) asked: u8,
     /// The tip at which most of them said that they hold another ladder in its place.
     behind_at_height: Option<u32>,
     /// The rung that this member's pool picked when it was parked, until it may [start there](super::consent).
@@ -72,6 +74,7 @@ impl Climb {
             deadline_height,
             top,
             earned: None,
+            asked: 0,
             acceptable_on: None,
             opening: None,
             pressed_since: None,
@@ -242,12 +245,17 @@ impl Climb {
         asked.sort_unstable_by(|a, b| b.cmp(a));
         let is_rash = (2..20).contains(&builder_count)
             && asked.first().is_some_and(|(most, _)| *most > self.lone_reach());
-        match asked.get(builder_count / 20 + usize::from(is_rash)) {
-            Some(&(rung, _)) if patience.for_the_leader => is_put_off |= rung > self.progress.least,
-            Some(&(rung, _)) if asked.contains(&(rung, true)) => self.follow_copy(rung, cx),
-            Some(&(rung, _)) => self.outbid(rung, cx),
-            None => {}
+        let Some(&(rung, _)) = asked.get(builder_count / 20 + usize::from(is_rash)) else {
+            return is_put_off;
+        };
+        if patience.for_the_leader && rung > self.progress.least {
+            return true;
+        } else if asked.contains(&(rung, true)) {
+            self.follow_copy(rung, cx);
+        } else {
+            self.outbid(rung, cx);
         }
+        self.asked = self.asked.max(rung);
         is_put_off
     }
 

@@ -85,3 +85,14 @@ fn bystanders_that_never_reach_the_node_start_no_fight() {
         0
     );
 }
+
+#[test]
+fn a_pin_in_its_own_pool_keeps_no_ladder_from_the_rung_that_the_builders_ask_for() {
+    let mut world = world(true, 64);
+    let (parent, rungs) = (world.parent.clone(), world.rungs.clone());
+    submit(&mut world, &[&parent], rungs.clone());
+    world.rig.carries_gossip = false;
+    world.rig.push_as_stranger(world.wallet, &[vec![pay(Utxo::of(&rungs[0], 0), 50_000)]]);
+    world.pool_only_at(&[0, 1], &[vec![pay(Utxo::of(&parent, 0), 2_500)]]);
+    assert_eq!([0, world.wallet].map(|host| world.rung_at(host)), [Some(2), Some(0)]);
+}
