@@ -187,12 +187,15 @@ impl Crowds {
         }
         let fee_sat = victim.fee_sat(self.rng.random_range(0..TOP - 1)) + 500;
         let rival = victim.rival.clone().fee_sat(fee_sat).build();
+        self.crowd.sent.push((rival.clone(), fee_sat));
         // A keeper may outbid it in the turn in which it comes, so that no pool is seen to hold it.
         self.crowd.allow(|crowd, ladder| {
-            ladder.rung_to_replace(fee_sat).filter(|_| crowd.excludes(&rival, ladder, chain))
+            let pools = self.venue.keepers.clone().map(|host| self.venue.rig.node(host).pool());
+            let rungs = pools
+                .map(|pool| crowd.rung_after_rival(ladder, (&crowd.ladders[at], &rival), pool));
+            rungs.max()?.filter(|_| crowd.is_due(ladder, chain))
         });
-        self.push(&format!("a rival of {at} for {fee_sat} sat"), rival.clone());
-        self.crowd.sent.push((rival, fee_sat));
+        self.push(&format!("a rival of {at} for {fee_sat} sat"), rival);
     }
 
     fn push(&mut self, name: &str, tx: Tx) {

@@ -1,12 +1,14 @@
 //! Which strangers' transactions a pool has in a ladder's way, by the specification's rules.
 
-use ferro_chain::{ChainView, Tx};
+use ferro_chain::Tx;
 use ferro_pool::Pool;
 
 use super::crowd::{CLAIM_SAT, Crowd, Ladder};
 
 /// So that a few ladders overfill a cluster.
 pub const CLUSTER_TXS: usize = 4;
+
+type Holds<'a> = &'a dyn Fn(&Tx) -> bool;
 
 /// A pooled descendant of the root.
 struct Kin<'a> {
@@ -26,10 +28,26 @@ impl Crowd {
     /// The rung with which a ladder must outbid a stranger in this pool. There is none if another ladder's rung would
     /// have to go too, unless the stranger double-spends it.
     pub fn rung_to_enter(&self, ladder: &Ladder, pool: &Pool) -> Option<usize> {
-        if ladder.rungs.iter().any(|rung| pool.contains(&rung.txid())) {
+        self.rung_among(ladder, &|tx| pool.contains(&tx.txid()))
+    }
+
+    /// The same once a rival of `victim` has entered this pool.
+    pub fn rung_after_rival(
+        &self,
+        ladder: &Ladder,
+        (victim, rival): (&Ladder, &Tx),
+        pool: &Pool,
+    ) -> Option<usize> {
+        let displaced = self.conflicts(victim, &|tx| pool.contains(&tx.txid()));
+        let is_left = |tx: &Tx| pool.contains(&tx.txid()) && displaced.iter().all(|it| it.tx != tx);
+        self.rung_among(ladder, &|tx| tx == rival || is_left(tx))
+    }
+
+    fn rung_among(&self, ladder: &Ladder, holds: Holds) -> Option<usize> {
+        if ladder.rungs.iter().any(holds) {
             return None;
         }
-        let conflicts = self.conflicts(ladder, pool);
+        let conflicts = self.conflicts(ladder, holds);
         let has = |kind| conflicts.iter().any(|it| it.kind == kind);
         let is_rival =
             |it: &Kin| it.kind == Kind::Stranger && shares_a_coin(it.tx, &ladder.rungs[0]);
@@ -40,17 +58,10 @@ impl Crowd {
         ladder.rung_to_replace(weight * total_sat).filter(|_| must_outbid)
     }
 
-    /// Whether a ladder is due, and no pool can hold both it and this child of the root.
-    pub fn excludes(&self, tx: &Tx, ladder: &Ladder, chain: &impl ChainView) -> bool {
-        let is_sibling =
-            self.root.version() == 3 && chain.confirmed_height(&self.root.txid()).is_none();
-        self.is_due(ladder, chain) && (is_sibling || shares_a_coin(tx, &ladder.rungs[0]))
-    }
-
-    fn conflicts(&self, ladder: &Ladder, pool: &Pool) -> Vec<Kin<'_>> {
-        let mut others = self.kin(pool);
+    fn conflicts(&self, ladder: &Ladder, holds: Holds) -> Vec<Kin<'_>> {
+        let mut others = self.kin(holds);
         others.retain(|it| Some(it.tx) != ladder.claim.as_ref());
-        let has_root = pool.contains(&self.root.txid());
+        let has_root = holds(&self.root);
         if has_root && self.root.version() == 3 {
             return others;
         }
@@ -71,7 +82,7 @@ impl Crowd {
         conflicts
     }
 
-    fn kin(&self, pool: &Pool) -> Vec<Kin<'_>> {
+    fn kin(&self, holds: Holds) -> Vec<Kin<'_>> {
         let mut all = Vec::from_iter(self.sent.iter().map(|(tx, sat)| Kin {
             tx,
             fee_sat: *sat,
@@ -86,7 +97,7 @@ impl Crowd {
             let rung = |(at, tx)| Kin { tx, fee_sat: ladder.fee_sat(at), kind: Kind::Rung };
             all.extend(ladder.rungs.iter().enumerate().map(rung));
         }
-        all.retain(|it| pool.contains(&it.tx.txid()));
+        all.retain(|it| holds(it.tx));
         // The same rival may have been sent twice.
         all.sort_by_key(|it| it.tx.txid());
         all.dedup_by_key(|it| it.tx.txid());
