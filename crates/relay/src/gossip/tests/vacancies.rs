@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::StandInVerifier;
-use ferro_pool::{Limits, Pool};
+use ferro_pool::{Limits, MAX_VACANCIES, Pool};
 use ferro_wire::gossip::GossipMessage;
 
 use super::mesh::Mesh;
@@ -128,4 +128,12 @@ fn a_loop_of_bumps_over_a_loser_asks_for_nothing() {
         mesh.run_ms(100);
     }
     assert!(!mesh.to_puppets.iter().any(|(_, sent)| matches!(sent, GossipMessage::Vacant(_))));
+}
+
+#[test]
+fn losers_get_in_although_more_coins_are_freed_than_a_question_names() {
+    let coins = 10_000..10_000 + 2 * MAX_VACANCIES as u32;
+    let (pin, victim) =
+        (spend(coins.clone()).fee_sat(200_000).build(), payment(coins.end - 1, 2_000));
+    assert_gets_in(&[&[&pin]], &[&victim], LONG_MS, &payment(coins.start, 210_000));
 }
