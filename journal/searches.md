@@ -26,12 +26,24 @@ It sends the parcel once by every gossip link. A relay with a courier gives it t
 | What if the builders are only overloaded? | 64 searches may go unanswered, and then one in 8 s | Each of a builder's neighbours may bring it a copy. |
 | Does a stranger that brought receipts become the carrier? | No | A spy would then see every payment for ten minutes. |
 
+## Repeats
+
+At first a parcel got [only one search](bugs/search-is-made-only-once.md). Questions follow the routes, so nothing else can tell such a node that a builder has lost it. It is now searched for every ten seconds, out of three budgets.
+
+| The search | Its budget | Why |
+|---|---|---|
+| The first, or the first since a builder started | The 64 above. Only a new rescue may use the last half. | An answer gives it back, so a restart's backlog is soon sent. |
+| After one that brought no answer | Half of what a carrier assures the link of | A new rescue must find the other half. |
+| To renew receipts | The same, while over half is left | Nothing is lost if it waits. |
+
+A parcel that the routes have delivered is never searched for only to renew its receipts. An overload would otherwise have every node search.
+
 ## Costs
 
 These are by reasoning.
 
 - Inbound peers learn the source of a payment that is searched for. `courier.when_gossip_fails = false` keeps it from them, and so keeps the bug at that node's own inbound links.
-- Each payment from such a node takes 3 s and a rescue 1.6 s, before the way itself. Its receipts are not renewed, since questions still follow the routes.
+- Each payment from such a node takes 3 s and a rescue 1.6 s, before the way itself.
 - Replays of pooled transactions can make relays without couriers send up to about 330 KiB a second each. That comes out of the 1.5 MiB that a carrier could already send.
 - Strangers at two such relays in a row can use up the allowance of the link between them. That is [imitation](bugs/imitation-holds-a-rescue-in-gossip.md), which has no cure.
 - A search ends after 15 relays, and at a relay of 5c6418f6 it follows the routes. A relay drops one whose copies would exceed 1 MiB, which is a parcel of 10 kB at a hundred links.

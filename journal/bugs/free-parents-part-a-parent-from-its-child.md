@@ -17,7 +17,7 @@ All strangers share the node's 8 MiB of refused transactions, and the node canno
 
 ## Fix
 
-The Electrum server can. Each connection keeps its own broadcasts that lacked only fee, up to 1 MiB and for ten minutes, charged to its client. They are sent again in one request with their child.
+The Electrum server can. Each connection keeps its own broadcasts that lacked only fee, up to 1 MiB and for ten minutes, charged to its client. If the node has forgotten them, they are sent again [in one package](refused-child-saves-its-refused-parent.md) with their child.
 
 A child that comes on another connection, or straight to a node with the strangers' password, still depends on the shared memory, as the specification says.
 

@@ -18,6 +18,8 @@ Holding the climb [was built and measured](rung-is-lost-on-a-disk-that-takes-not
 
 A note in a mapped file would outlast a kill with no call to the disk. That was not tried. It would not outlast a power cut, and a page fault on a hung disk would stop the main loop.
 
+Naming an empty file for each climb before its write, as a full disk does afterwards, was weighed and not built. It would get past this case, which holds only writes. But a name takes as long as the write, and the real gap is the wait for the sync before it.
+
 ## What was fixed
 
 The `climbed` event came before the write. Now it [waits](../../crates/saved/src/held_events.rs) as a status does, and so do that ladder's later events, since each names the rung. `listpackages` still does not wait.

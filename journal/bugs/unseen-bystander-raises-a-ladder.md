@@ -1,15 +1,11 @@
 # unseen-bystander-raises-a-ladder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the property of ladders that meet
 - **Cases:** none
-- **Tests:** `a_bystander_that_never_reaches_the_node_starts_no_fight`, `a_bystander_that_reaches_the_builder_first_starts_no_fight`
-
-## Known issue
-
-A ladder can outbid another of your ladders if a builder has a third transaction in their cluster that your node still lacks 5 s later.
+- **Tests:** `bystanders_that_never_reach_the_node_start_no_fight`, `a_bystander_that_never_reaches_the_node_starts_no_fight`, `a_bystander_that_reaches_the_builder_first_starts_no_fight`, `ladders_that_meet_pay_what_they_must_and_in_time`
 
 ## How it showed
 
@@ -17,12 +13,14 @@ A builder refuses a waiting ladder, and names the other ladder's rung and a txid
 
 ## Cause
 
-That txid may be a theft or a pin, which must be outbid, or a bystander. A refusal does not say which.
+That txid may be a theft or a pin, which must be outbid, or a bystander. A refusal did not say which.
 
-## Tried
+## Fix
 
-- **Waiting 5 s for gossip to bring it** (`crates/saved/src/ladder/doubts.rs`). This is kept. Before, the climb came at once, and so could the next. But routine gossip can take 8 s for a hop, and after a reorganization a builder may hold a sibling that no other pool will take. It still showed in 1 history of 5,000, apart from those siblings. A true rival that is named beside another ladder is now outbid 5 s later.
-- **Waiting longer, or for good.** Not built. A thief could then hide behind another ladder.
-- **Having the builder say why each conflict must go.** Not built. This would end it, but needs a message that nodes of 5c6418f6 cannot read.
+A builder now [says](../advice.md) which conflicts double-spend the package, and which have children among the others. The property's excuse for this bug is gone.
 
-The first test above is expected to fail.
+Waiting 5 s for gossip was tried first. But gossip can take longer, and after a reorganization a builder may hold a sibling that no other pool will take. That wait remains for conflicts that the advice does not clear.
+
+## Cost
+
+A refusal is about ten bytes longer. A builder of 5c6418f6 gives no advice, so its refusals can still raise a ladder in this way.
