@@ -1,15 +1,11 @@
 # relay-stays-a-block-behind-a-pruning-peer
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the property that judges relays against the true chain
 - **Cases:** none
 - **Tests:** `a_relay_gets_the_last_blocks_from_a_peer_that_prunes`
-
-## Known issue
-
-After outages, a relay whose only source of blocks prunes can stay one or two blocks behind while no new block comes. It says that it is stale, so give it another peer.
 
 ## How it showed
 
@@ -17,4 +13,12 @@ In 10 of 2,000 histories of [the property](../standing.md), a relay had every he
 
 ## Cause
 
-Not confirmed. A peer that has just taken a snapshot has none of the last blocks, and may not say so again once it has fetched them. `Need::find` seeks a snapshot only from three blocks behind, since it takes every node to keep its last two. No cure has been tried.
+A node tells its peers that it has pruned only if that concerns one, and it judged that by height. The relay was as high on a dead branch, and needed the block that had just gone. So it believed that its peer still had the block, and sought no snapshot.
+
+## Fix
+
+A peer is concerned unless the pruned block is on the way to its tip. Two earlier guesses changed nothing for the first failing seed: to tell peers when old blocks come back, and to seek a snapshot for a single block.
+
+## Cost
+
+One more short message for each block, while a peer is on another branch.

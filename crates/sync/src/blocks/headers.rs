@@ -22,13 +22,13 @@ impl Blocks {
     /// Makes `block` the tip that peers are told about. The node must have it and all before it.
     pub fn announce(&mut self, block: HeaderId, context: &mut Context<'_>) {
         let pruned_height = context.chain.pruned_height();
-        // Pruning follows every block, and matters only to a peer that still lacks what has gone.
+        // Pruning follows every block, and matters only to a peer that lacks what has gone, however high its own branch.
+        let last_pruned = context.chain.active_at(pruned_height);
         let is_cut_short = std::mem::replace(&mut self.pruned_height, pruned_height)
             != pruned_height
-            && self
-                .neighbours
-                .values()
-                .any(|neighbour| neighbour.is_below(pruned_height, context.chain));
+            && last_pruned.is_none_or(|id| {
+                self.neighbours.values().any(|peer| !peer.is_past(id, context.chain))
+            });
         if std::mem::replace(&mut self.announced, block) != block || is_cut_short {
             self.tell_all(context);
         }

@@ -104,7 +104,24 @@ impl History {
             })
         };
         self.rig.happens(180, |rig| late(rig).is_none());
-        assert_eq!(late(&self.rig), None, "seed {}: a relay has not reached the tip", self.seed);
+        let describe = |host| {
+            let (node, chain) = (self.rig.node(host), self.rig.node(host).chain());
+            let shared = |id| chain.tree()[chain.tree().fork(id, chain.tip_id())].height();
+            format!(
+                "at {}, right up to {:?}, pruned to {} (prunes: {}), {:?}",
+                chain.tip().height,
+                chain.tree().find(&tip).map(shared),
+                chain.pruned_height(),
+                chain.is_pruning(),
+                node.why_no_reads()
+            )
+        };
+        let (seed, nodes) = (self.seed, Vec::from_iter((0..DISSENTER).map(describe)));
+        assert_eq!(
+            late(&self.rig),
+            None,
+            "seed {seed}: a relay has not reached the tip: {nodes:#?}"
+        );
     }
 }
 
@@ -114,9 +131,7 @@ fn run(seed: u64) {
     history.check_recovery();
 }
 
-/// The known bug relay-stays-a-block-behind-a-pruning-peer.
 #[test]
-#[should_panic(expected = "a relay has not reached the tip")]
 fn a_relay_gets_the_last_blocks_from_a_peer_that_prunes() {
     [732, 920, 960, 1050, 1212, 1341, 1413, 1532, 1559, 1740].into_iter().for_each(run);
 }
