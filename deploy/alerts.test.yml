@@ -16,6 +16,20 @@ tests:
             exp_annotations:
               summary: The node is down or catching up, so nothing looks after its saved packages.
 
+  - name: a builder that is cut off goes on answering
+    interval: 1m
+    input_series:
+      - { series: 'ferro_ready', values: 1x9 }
+      - { series: 'ferro_healthy', values: 0x9 }
+    alert_rule_test:
+      - { alertname: FerroUnhealthy, eval_time: 4m }
+      - alertname: FerroUnhealthy
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Wallets cannot rely on the node, and `ferro status` says why.
+
   - name: a node that never catches up
     interval: 1m
     input_series:

@@ -11,6 +11,14 @@ groups:
         annotations:
           summary: The node is down or catching up, so nothing looks after its saved packages.
 
+      - alert: FerroUnhealthy
+        # Whatever makes /health 503, so that no cause lacks an alert.
+        expr: ferro_healthy == 0 and ferro_ready == 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: Wallets cannot rely on the node, and `ferro status` says why.
+
       - alert: FerroDeadlineNear
         # A ladder that has confirmed counts as open until it has been looked at, as after a start.
         expr: >-

@@ -53,6 +53,8 @@ pub struct MemberStatus {
     pub id: NodeId,
     /// Whether it has spoken in the last half second.
     pub is_linked: bool,
+    /// Whether it then said that it can write, and has caught up with the log.
+    pub is_able: bool,
     /// What it last had applied on disk, if it has said.
     pub applied: Option<u64>,
 }

@@ -23,6 +23,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::Backend;
 use super::amount::sat_per_vbyte;
+use super::health::Health;
 use super::health::saving_troubles;
 use super::status::DiskUse;
 use crate::Gauges;
@@ -68,16 +69,18 @@ impl Submissions {
 }
 
 pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
-    let keeps_snapshot = backend.keeps_snapshot;
+    let shared = backend.clone();
     let snapshot = backend.node.inspect(move |node, gauges| {
         let mut page = Page::default();
+        let is_healthy = Health::of(node, &shared).status == "ok";
+        page.add("ferro_healthy", "Whether /health is 200.", is_healthy);
         pool(&mut page, node);
         chain_and_saved(&mut page, node);
         courier(&mut page, node);
         peers(&mut page, node, gauges);
         main_loop(&mut page, gauges);
         group(&mut page, node);
-        (page, DiskUse::of(node, keeps_snapshot))
+        (page, DiskUse::of(node, shared.keeps_snapshot))
     });
     let Ok((mut page, disk_use)) = snapshot.await else {
         return StatusCode::SERVICE_UNAVAILABLE.into_response();

@@ -52,11 +52,16 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
     };
     let (status, mut warnings, members, figures, disk_use) = backend.node.read(read).await?;
     // Wallets can rely on the node in spite of these, but its operator must not restart it.
-    let down = Vec::from_iter(members.iter().filter(|member| member.state == MemberState::Down));
-    warnings.extend(down.iter().map(|member| {
-        format!("{} is down: restart no other member until it is back", member.address)
+    let absent = Vec::from_iter(members.iter().filter_map(|member| {
+        let trouble = match member.state {
+            MemberState::Down => "is down",
+            MemberState::CatchingUp => "is catching up or cannot write",
+            MemberState::Leader | MemberState::Follower => return None,
+        };
+        Some(format!("{} {trouble}: restart no other member until it is back", member.address))
     }));
-    let needs_mending = !down.is_empty()
+    warnings.extend_from_slice(&absent);
+    let needs_mending = !absent.is_empty()
         || backend.certificate.iter().flat_map(Certificate::warnings).next().is_some();
     let status = if status == "ok" && needs_mending { "degraded" } else { status };
     let node = Some(Figures { disk: disk_use.on(&backend.file.datadir), ..figures });
@@ -81,6 +86,7 @@ fn member(listed: &NodeAddress, is_own: bool, group: &GroupStatus) -> MemberStat
         _ if known.is_none() => MemberState::Down,
         _ if group.leader == Some(listed.id) => MemberState::Leader,
         GroupRole::Recovering | GroupRole::CatchingUp if is_own => MemberState::CatchingUp,
+        _ if !is_own && known.is_some_and(|member| !member.is_able) => MemberState::CatchingUp,
         _ => MemberState::Follower,
     };
     let furthest = group.members.iter().filter_map(|member| member.applied).max();

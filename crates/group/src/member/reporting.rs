@@ -97,11 +97,13 @@ impl Member {
         let me = MemberStatus {
             id: self.me,
             is_linked: true,
+            is_able: self.merit() >= Merit::Able,
             applied: Some(self.state.applied_on_disk),
         };
         let others = self.sessions.others.iter().map(|other| MemberStatus {
             id: other.id,
             is_linked: other.report_at(self.now).is_some(),
+            is_able: other.report_at(self.now).is_some_and(|report| report.merit >= Merit::Able),
             applied: other.hello.map(|hello| hello.report.applied),
         });
         let mut members = Vec::from_iter(others.chain([me]));

@@ -1,0 +1,113 @@
+#!/usr/bin/env python3
+"""States that a node must leave by itself, or else tell its operator of. The cases about alerts need promtool."""
+import base64
+import json
+import re
+import shutil
+import subprocess
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+from groups_cases import Group, is_success, outcome
+from harness import CASES, KEEPS_TWO_BLOCKS, NO_COURIER, Net, Route, Tx, case, coin, happens, need, promise, run_cases, wait
+
+CASES.clear()  # of the file that lends its helpers
+
+
+def alerts_after_an_hour(node):
+    """The alerts of deploy/alerts.yml that fire if the node's metrics stay as they are."""
+    rules = Path(__file__).resolve().parents[3] / "deploy/alerts.yml"
+    need(shutil.which("promtool"), "it needs promtool")
+    headers = {"Authorization": "Basic " + base64.b64encode(b"user:password").decode()}
+    request = urllib.request.Request(f"http://127.0.0.1:{node.rpc_port}/metrics", headers=headers)
+    page = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10).read().decode()
+    pairs = [line.rsplit(" ", 1) for line in page.splitlines() if line.startswith("ferro_")]
+    series = [{"series": name, "values": f"{float(value):.0f}x60"} for name, value in pairs if abs(float(value)) < 1e18]
+    silences = [{"alertname": name, "eval_time": "59m"} for name in re.findall(r"alert: (\w+)", rules.read_text())]
+    with tempfile.NamedTemporaryFile("w", suffix=".yml") as file:
+        json.dump({"rule_files": [str(rules)], "tests": [{"interval": "1m", "input_series": series, "alert_rule_test": silences}]}, file)
+        file.flush()
+        said = subprocess.run(["promtool", "test", "rules", file.name], capture_output=True, text=True)
+    fired = re.findall(r"alertname: (\w+)", said.stdout + said.stderr)
+    need(said.returncode == 0 or fired, f"promtool failed: {said.stderr[-200:]}")
+    return fired
+
+
+@case
+def alert_fires_for_a_builder_that_is_cut_off():
+    with Net(builders=3, relays=1, interval=2) as (first, second, builder, relay):
+        ways = [Route(first), Route(second)]
+        first.start(addnode=[second], published=[first, second])
+        second.start(addnode=[first], published=[first, second])
+        for node in builder, relay:
+            node.start(addnode=ways, published=ways, settings="max_inbound = 0\n")
+        wait(lambda: builder.height() and relay.height(), "the first block", 40)
+        need(not alerts_after_an_hour(builder), "an alert fires for a healthy builder")
+        for way in ways:
+            way.is_cut = True
+        wait(lambda: builder.health()[0] == 503 and "the tip is stale" in relay.health()[1]["warnings"], "both to notice", 40)
+        need(alerts_after_an_hour(relay), "control: no alert fires for a relay that is cut off")
+        promise(alerts_after_an_hour(builder), f"no alert fires, though /health is {builder.health()}")
+
+
+@case
+def alert_fires_when_no_peer_sends_the_old_blocks():
+    with Net(builders=1, relays=2) as (builder, pruned, relay):
+        builder.start(settings="max_inbound = 1\n").reaches(0)
+        way = Route(builder)
+        pruned.start(addnode=[way], published=[], settings=KEEPS_TWO_BLOCKS).reaches(0)
+        builder.mine(30)
+        wait(lambda: pruned.height() == 30 and pruned.getblockchaininfo().get("pruneheight", 0) > 20, "pruning")
+        relay.start(addnode=[pruned], published=[]).reaches(30, 40)
+        wait(lambda: "old blocks are lacking, and no peer sends them" in relay.health()[1]["warnings"], "the warning", 60)
+        need(not alerts_after_an_hour(pruned), "control: an alert fires for a healthy relay")
+        promise(alerts_after_an_hour(relay), f"no alert fires, though /health is {relay.health()}")
+
+
+def status_and_commit_during_a_restart(is_full):
+    with Group() as group:
+        _, failing, other = group.settled()
+        if is_full:
+            failing.fill_disk()
+        for k in range(20):
+            group.gateway.accept(Tx([coin(k)], 1_000))
+        wait(lambda: (failing.health()[0] == 503) == is_full, "the member to report its disk")
+        time.sleep(3)
+        code = other.command("status").returncode
+        other.stop()
+        return code, outcome(lambda: group.gateway.submitpackage([Tx([coin(99)], 1_000).hex], 0))
+
+
+@case
+def members_status_fails_while_another_cannot_write():
+    code, result = status_and_commit_during_a_restart(False)
+    need(code == 0 and is_success(result), f"control: exit {code}, and {result}")
+    code, result = status_and_commit_during_a_restart(True)
+    promise(code != 0 or is_success(result), f"`ferro status` exited with 0, and that member's restart stopped commits: {result}"[:200])
+
+
+def follows_a_reorganization(peers_settings):
+    with Net(builders=1, relays=2) as (builder, peer, relay):
+        builder.start().reaches(0)
+        peer.start(addnode=[builder], settings=peers_settings).reaches(0)
+        relay.start(addnode=[peer], settings=KEEPS_TWO_BLOCKS + NO_COURIER).reaches(0)
+        hashes = builder.mine(20)
+        wait(lambda: relay.height() == 20 and relay.getblockchaininfo().get("pruneheight", 0) > 16, "pruning")
+        builder.invalidateblock(hashes[-6])
+        builder.block(Tx([coin(1)], 1_000))
+        builder.mine(6)
+        peer.reaches(21)
+        return happens(lambda: relay.height() == 21, 45), relay.health()
+
+
+@case
+def pruned_relay_follows_a_reorganization_through_a_peer_with_every_block():
+    need(follows_a_reorganization("[chain]\nkeep_blocks = 288\n")[0], "control: it did not follow a pruning peer")
+    follows, health = follows_a_reorganization("")
+    promise(follows, f"45 s after six blocks were undone it is still on the old branch: {health}")
+
+
+if __name__ == "__main__":
+    run_cases()
