@@ -8,8 +8,8 @@ from judge_pools import Replay
 STALE_S, NO_READS_S, IN_TOUCH_S = 15, 60, 20
 AGE_SLACK_S = 2
 LONG_PAUSE_S, WAKING_S = 1.5, 9
-ALONE_S = 2  # A woken node with no builder to ask then counts as cut off.
-PARTIAL_LOSSES = ("no-saved", "damaged")
+ALONE_S = 2  # A woken builder with nobody to ask then goes on alone, as each side of a partition does.
+NOTICED_LOSSES = ("no-saved", "damaged", "empty")
 
 
 class Doubts:
@@ -56,7 +56,8 @@ class Doubts:
         others = [self.replay.views[builder] for builder in self.history.builders if builder != n]
         if not first or any(order["t"] < first[1] for order in self.history.of["invalidate"]):
             return
-        is_cut_off = first[1] > woke + ALONE_S and not any(self.history.has_a_way(n, view.n, resume["u"], resume["u"] + ALONE_S) for view in others)
+        is_alone = n in self.history.builders and first[1] > woke + ALONE_S
+        is_cut_off = is_alone and not any(self.history.has_a_way(n, view.n, resume["u"], resume["u"] + ALONE_S) for view in others)
         if not is_cut_off and all(view.tip_at(woke) and self.history.steady(view.n, view.tip_at(woke)[0], first[1]) for view in others):
             lowest = min(view.tip_at(woke)[3] for view in others)
             text = f"node {n} woke at {woke:.2f} s and answered from height {first[3]}, and every other builder was at {lowest} or more"
@@ -68,6 +69,9 @@ class Doubts:
             self.report.judge("stale-said", not is_well, "health", f"node {n} has heard no builder for 15 s, and its health is 200", line, once=(n, "health"))
         if [loss for loss in self.losses(n, 0, line) if loss["disk"] == "no-saved" and self.is_unmended(loss, line)]:
             self.report.judge("incomplete", not is_well, "health", f"node {n} has lost its saved packages, and its health is 200", line, once=(n, "health"))
+        last_loss = (self.losses(n, 0, line) or [{}])[-1]
+        if last_loss.get("restored") and last_loss["as_of"] and last_loss["u"] < line["t"]:
+            self.report.judge("restore-completes", not line.get("incomplete"), "incomplete", f"node {n} is incomplete after its restore", line, once=n)
 
     def freshness(self, line: dict) -> None:
         n, rows = line["n"], [row for row in line["rows"] if row["state"]]
@@ -114,7 +118,7 @@ class Doubts:
         return (
             n not in self.history.backends
             and loss["u"] < line["t"]
-            and all(later["disk"] in PARTIAL_LOSSES for later in [loss, *self.losses(n, loss["t"], line)])
+            and all(later["disk"] in NOTICED_LOSSES for later in [loss, *self.losses(n, loss["t"], line)])
             and not any(mark["n"] == n and loss["t"] < mark["t"] < line["u"] for mark in self.history.of["marked"])
         )
 

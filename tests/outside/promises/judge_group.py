@@ -1,5 +1,5 @@
 """What only a group promises. `ferro faults --gateway` checks that its answers are linearizable."""
-from history import Call, History, Report
+from history import NEVER, Call, History, Report
 from judge_calls import OPEN, Replies
 from judge_pools import TEN_SECONDS
 
@@ -37,7 +37,8 @@ def judge_parked(history: History, report: Report, replies: Replies, line: dict)
         return
     for builder in history.builders:
         if replies.views[builder].tip_at(line["t"]) and any(history.timeline.throughout("clear", (n, builder), line["t"] - TEN_SECONDS, end)
-                                                            and history.steady(n, line["t"], end) for n in line["parked"]):
+                                                            and history.steady(n, line["t"], end)
+                                                            and history.has_a_way(n, builder, line["t"], end) for n in line["parked"]):
             report.judge("parked-delivery", replies.held_at(builder, members[-1], line["t"], end, False), "never held",
                          f"members {line['parked']} had parked {members[-1]}, and builder {builder} did not have it within 10 s", line, once=members[-1])
 
@@ -63,7 +64,10 @@ def judge_climbs(history: History, report: Report) -> None:
 
 def judge_commits(history: History, report: Report, replies: Replies) -> None:
     """While a majority is well, some submission succeeds in any five seconds, whatever has become of the rest. A full quota is no outage."""
-    calls = [line for line in history.of["submit"] if line["n"] == history.gateway and "records fill" not in line.get("detail", "")]
+    quota = history.setting(history.backends[0], "saved.quota_bytes", NEVER)
+    full_at = [line["t"] for line in history.of["metrics"] if line["n"] in history.backends and line["open"] > 0.5 * quota]
+    calls = [line for line in history.of["submit"] if line["n"] == history.gateway
+             and not ("records fill" in line.get("detail", "") and any(abs(t - line["t"]) < NOTICING_S for t in full_at))]
     sure = [line for line in history.of["status"] if not any(row.get("stale") for row in line["rows"])]
     timeline = history.timeline
 
