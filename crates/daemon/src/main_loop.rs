@@ -393,6 +393,7 @@ impl MainLoop {
     fn feed(&mut self, input: Input) {
         self.node.handle(clock_at(self.links.now()), input);
         self.handle.set_committed(self.node.committed());
+        self.storage.note_chain(&self.node);
         self.carry_out();
     }
 

@@ -3,6 +3,7 @@
 mod format;
 mod identity;
 mod runs;
+mod witness;
 
 use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
@@ -20,11 +21,13 @@ use rustix::process::geteuid;
 use self::format::Format;
 pub(crate) use self::identity::Identity;
 pub use self::runs::Reach;
+pub(crate) use self::witness::{Fact, HeightNote, Witness};
 use crate::handle::Request;
 use crate::{NodeHandle, StartError};
 
 const SAVED_DIR: &str = "saved";
 const CHAIN_DIR: &str = "chain";
+const RULINGS_DIR: &str = "rulings";
 const CONTACTS_FILE: &str = "contacts";
 const NETWORK_FILE: &str = "network";
 /// It is kept with the chain, so that it is lost whenever that is.
@@ -35,6 +38,8 @@ pub(crate) struct Storage {
     identity: Arc<Identity>,
     format: Arc<Format>,
     dir: Arc<DataDir>,
+    /// Only a builder has one.
+    pub(crate) height_note: Option<Arc<HeightNote>>,
 }
 
 /// Opens the saved store whatever has become of it, and marks it if it may have lost records.
@@ -66,9 +71,11 @@ fn open_saved(
 }
 
 impl Storage {
-    /// Locks the directory until the process ends, and reads what a node starts from.
+    /// Locks the directory until the process ends, and reads what a node starts from. A member needs no
+    /// `had_records`, since it asks the others.
     pub(crate) fn open(
         path: &Path,
+        had_records: Option<Fact>,
         may_prune: bool,
         node: NodeHandle,
     ) -> Result<(Self, Disk), StartError> {
@@ -76,7 +83,7 @@ impl Storage {
         // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
         std::mem::forget(dir.clone());
         let format = Arc::new(Format::check(&dir)?);
-        let identity = Arc::new(Identity::load(dir.clone())?);
+        let identity = Arc::new(Identity::load(dir.clone(), had_records)?);
         let saved = open_saved(path, &identity, node)?;
         let records = Arc::new(Records {
             reader: saved.reader(),
@@ -84,14 +91,15 @@ impl Storage {
             id: identity.id(),
             incomplete: identity.incomplete(),
         });
-        let chain = Arc::new(DiskChainStore::open_for(&path.join(CHAIN_DIR), may_prune)?);
+        let chain = DiskChainStore::open_for(&path.join(CHAIN_DIR), may_prune)?;
+        let chain = Arc::new(chain.with_rulings_also_in(&path.join(RULINGS_DIR)));
         let contacts = dir.recall(CONTACTS_FILE);
         let (has_had_peers, contacts) = (contacts.is_some(), contacts.unwrap_or_default());
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
         let is_new_network = dir.recall(NEW_NETWORK_FILE).is_some();
         Ok((
-            Self { saved, identity, format, dir },
+            Self { saved, identity, format, dir, height_note: None },
             Disk {
                 chain,
                 saved: records,
@@ -106,9 +114,8 @@ impl Storage {
     /// Refuses a directory that was used on another network, unless `node` found nothing in it.
     pub(crate) fn bind_to(&self, network_id: u64, node: &Node) -> Result<(), StartError> {
         let id = network_id.to_le_bytes();
-        let is_empty = node.chain().best_header() == HeaderId::GENESIS
-            && node.saved_stats().bytes == 0
-            && node.watch_stats() == Default::default();
+        let has_records = node.saved_stats().bytes > 0 || node.watch_stats() != Default::default();
+        let is_empty = node.chain().best_header() == HeaderId::GENESIS && !has_records;
         match self.dir.recall(NETWORK_FILE) {
             Some(known) if known == id => {}
             Some(_) if !is_empty => return Err(StartError::OtherNetwork(self.dir.path().into())),
@@ -116,17 +123,25 @@ impl Storage {
                 tracing::warn!(%error, "cannot note which network the data directory belongs to");
             }),
         }
+        if has_records {
+            self.identity.note_records();
+        }
         Ok(())
     }
 
     /// Keeps the operator's word that the network is new, so that a restart before the first block needs none.
-    pub(crate) fn note_new_network(&self, node: &Node) {
-        if node.chain().best_header() != HeaderId::GENESIS {
-            tracing::warn!(
-                "the chain has begun: remove --new-network, or an emptied disk would begin another"
-            );
-        } else if let Err(error) = self.dir.remember(NEW_NETWORK_FILE, &[]) {
+    pub(crate) fn note_new_network(&self) {
+        if let Err(error) = self.dir.remember(NEW_NETWORK_FILE, &[]) {
             tracing::warn!(%error, "cannot note that the network is new");
+        }
+    }
+
+    /// Call it before anything that `node` has done leaves the process.
+    pub(crate) fn note_chain(&self, node: &Node) {
+        if let Some(note) = &self.height_note {
+            // Until the start has ended, a lower tip may be that of an old disk.
+            let least = if node.has_started() { 0 } else { note.height() };
+            note.set(node.chain().tree()[node.chain().best_block()].height().max(least));
         }
     }
 
@@ -141,6 +156,9 @@ impl Storage {
         let done = move |result: Result<(), SavedError>| {
             _ = format.raise();
             identity.advance(reader.position());
+            if result.is_ok() {
+                identity.note_records();
+            }
             node.request(Request::Input(Input::Written(write.id, result.map_err(storage_error))));
         };
         match write.is_ending {
@@ -185,7 +203,7 @@ pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
     }
     let dir = Arc::new(DataDir::lock(path)?);
     Format::check(&dir)?;
-    let identity = Identity::load(dir)?;
+    let identity = Identity::load(dir, None)?;
     Ok(SavedStore::salvage(&saved, &[SALVAGE_MARK], || identity.mark(Loss::Damaged))?)
 }
 
@@ -263,7 +281,7 @@ mod tests {
     #[test]
     fn the_lock_outlasts_the_storage_since_a_job_may_still_write() {
         let dir = tempfile::tempdir().unwrap();
-        let (storage, _disk) = Storage::open(dir.path(), false, NodeHandle::new().0).unwrap();
+        let (storage, _disk) = Storage::open(dir.path(), None, false, NodeHandle::new().0).unwrap();
         drop(storage);
         assert!(matches!(DataDir::lock(dir.path()), Err(LockError::InUse(_))));
     }
@@ -325,7 +343,7 @@ mod tests {
         let saved = dir.path().join("saved");
         fs::create_dir(&saved).unwrap();
         fs::set_permissions(&saved, Permissions::from_mode(0o755)).unwrap();
-        Storage::open(dir.path(), false, NodeHandle::new().0).unwrap();
+        Storage::open(dir.path(), None, false, NodeHandle::new().0).unwrap();
         let files = fs::read_dir(&saved).unwrap().map(|entry| entry.unwrap().path());
         for path in files.chain([saved]) {
             assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{path:?}");

@@ -80,7 +80,7 @@ impl Processes {
 
     pub fn wipe(&self, witness: &Witness, node: usize) -> io::Result<()> {
         witness.record(Event::DiskLost { node, from_us: 0, until_us: witness.now_us() });
-        lock(&self.damaged)[node].clear();
+        lock(&self.damaged)[node] = vec![self.datadir(node).join("saved")];
         block_in_place(|| fs::remove_dir_all(self.datadir(node)))
     }
 

@@ -8,6 +8,7 @@ use ferro_node::{Incomplete, Loss, StoreId};
 use ferro_store::{DataDir, Note, SavedReader};
 use ferro_wire::{Reader, WireError, Writer};
 
+use super::Fact;
 use super::runs::Runs;
 
 const FILE: &str = "store";
@@ -25,6 +26,7 @@ pub(crate) struct Identity {
     /// How many losses have been found since the start.
     losses: AtomicU64,
     pub runs: Runs,
+    had_records: Option<Fact>,
 }
 
 #[derive(Debug)]
@@ -44,17 +46,28 @@ struct Facts {
 
 impl Identity {
     /// Reads the file. If that is damaged or has gone, it may have held a mark.
-    pub fn load(dir: Arc<DataDir>) -> io::Result<Self> {
+    pub fn load(dir: Arc<DataDir>, had_records: Option<Fact>) -> io::Result<Self> {
         let state = match dir.try_recall(FILE)?.and_then(|bytes| Facts::decode(&bytes).ok()) {
             Some(facts) => State { facts, note: dir.open_note(FILE).ok() },
             None => {
-                let id = recall_id(&dir).map_or_else(draw_id, Ok)?;
+                let witnessed = had_records.as_ref().filter(|fact| fact.is_noted());
+                let former_id = || witnessed?.bytes().ok()?.try_into().ok().map(StoreId);
+                let id = recall_id(&dir).or_else(former_id).map_or_else(draw_id, Ok)?;
                 let exists = |name| dir.path().join(name).try_exists().unwrap_or(true);
-                let incomplete = (exists(FILE) || exists(ID_FILE)).then(|| mark(Loss::Damaged));
+                let damage = (exists(FILE) || exists(ID_FILE)).then_some(Loss::Damaged);
+                let incomplete = damage.or(witnessed.and(Some(Loss::Missing))).map(mark);
                 State { facts: Facts { id, log: None, incomplete }, note: None }
             }
         };
-        Ok(Self { runs: Runs::new(dir.clone()), dir, state: Mutex::new(state), losses: 0.into() })
+        let runs = Runs::new(dir.clone());
+        Ok(Self { runs, dir, state: Mutex::new(state), losses: 0.into(), had_records })
+    }
+
+    /// From now on, to lose the whole directory is to lose records. Call it before one is acknowledged.
+    pub fn note_records(&self) {
+        if let Some(fact) = &self.had_records {
+            fact.note(&self.id().0);
+        }
     }
 
     pub fn id(&self) -> StoreId {

@@ -374,6 +374,16 @@ impl Node {
     pub fn wipe(&self) {
         fs::remove_dir_all(&self.entry.datadir).unwrap();
         fs::create_dir(&self.entry.datadir).unwrap();
+        self.forget_its_past();
+    }
+
+    /// Deletes what it has noted beside its key, as a new disk would.
+    pub fn forget_its_past(&self) {
+        for entry in fs::read_dir(self.entry.datadir.parent().unwrap()).unwrap().flatten() {
+            if entry.file_name().to_string_lossy().starts_with("node.key.") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
     }
 
     /// Runs the node's command again, without waiting for it.

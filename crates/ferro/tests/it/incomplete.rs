@@ -110,6 +110,7 @@ fn a_node_that_has_lost_its_store_denies_nothing_and_goes_on_saving() {
         fs::remove_dir_all(saved(node)).unwrap();
         for file in ["store", "store-id"].iter().filter(|_| is_upgrade) {
             fs::remove_file(node.entry.datadir.join(file)).unwrap();
+            node.forget_its_past();
         }
         node.start();
         node.accept([&txs[1]]);

@@ -17,6 +17,11 @@ impl Node {
         self.intake.set_threads(threads);
     }
 
+    /// Tells a builder which height it last had, by a witness outside its data directory.
+    pub fn set_former_height(&mut self, height: u32) {
+        self.readiness.set_former_height(height);
+    }
+
     /// The equal-work forks, for their totals.
     pub fn forks(&self) -> &Forks {
         &self.forks

@@ -79,6 +79,8 @@ const DAMAGED_FILE: &str = "damaged";
 /// [`open`](Self::open) is at genesis, with the blocks from which the node makes them again.
 pub struct DiskChainStore {
     path: PathBuf,
+    /// Where the rulings are kept a second time.
+    rulings_copy: Option<PathBuf>,
     may_prune: bool,
     /// Locked only to copy or swap the pointer. The main loop must not wait for a job that copies it.
     index: RwLock<Arc<Index>>,
@@ -108,6 +110,7 @@ impl DiskChainStore {
             writer.map_err(|error| StoreError::Io(format!("{}: {error}", path.display())))?;
         Ok(Self {
             path: path.to_owned(),
+            rulings_copy: None,
             may_prune,
             index: RwLock::new(writer.index()),
             bodies: Mutex::default(),
@@ -117,6 +120,22 @@ impl DiskChainStore {
             damage: OnceLock::new(),
             is_corrupt: AtomicBool::new(false),
         })
+    }
+
+    /// Keeps the operator's rulings in `copy` too, and obeys those that are there. Unlike the rest, no peer has them.
+    pub fn with_rulings_also_in(mut self, copy: &Path) -> Self {
+        self.rulings_copy = Some(copy.to_owned());
+        self.copy_rulings();
+        self
+    }
+
+    /// If this fails, the next start tries again.
+    fn copy_rulings(&self) {
+        let Some(copy) = &self.rulings_copy else { return };
+        let add_all = |all: Vec<_>| all.iter().try_for_each(|hash| rulings::add(copy, hash));
+        if let Err(error) = rulings::list(&self.path).and_then(add_all) {
+            tracing::warn!(%error, "cannot keep a second copy of an invalidateblock");
+        }
     }
 
     fn index(&self) -> Arc<Index> {
@@ -229,7 +248,11 @@ fn blame_block(hash: BlockHash, fault: Fault) -> StoreError {
 
 impl ChainStore for DiskChainStore {
     fn load(&self) -> Result<StoredChain, StoreError> {
-        let stored = lock(&self.writer).load().map_err(|fault| self.report(fault))?;
+        let mut stored = lock(&self.writer).load().map_err(|fault| self.report(fault))?;
+        if let Some(copy) = &self.rulings_copy {
+            let failed = |error| StoreError::Io(format!("{}: {error}", copy.display()));
+            stored.ruled_out.extend(rulings::list(copy).map_err(failed)?);
+        }
         let is_unknown = self.hides_files.load(Ordering::Relaxed);
         Ok(if is_unknown { StoredChain { former_height: u32::MAX, ..stored } } else { stored })
     }
@@ -298,7 +321,9 @@ impl ChainStore for DiskChainStore {
     }
 
     fn rule_out(&self, hash: &BlockHash) -> Result<(), StoreError> {
-        rulings::add(&self.path, hash).map_err(|error| self.report(Fault::Io(error)))
+        rulings::add(&self.path, hash).map_err(|error| self.report(Fault::Io(error)))?;
+        self.copy_rulings();
+        Ok(())
     }
 
     fn was_unreadable(&self) -> bool {

@@ -7,13 +7,16 @@ use std::{fs, io};
 use ferro_chain::BlockHash;
 
 use super::file;
-use crate::dir::sync_dir;
+use crate::dir::{create_private_dir, sync_dir};
 
 const SUFFIX: &str = ".invalid";
 
 pub fn add(dir: &Path, hash: &BlockHash) -> io::Result<()> {
     let path = dir.join(format!("{hash}{SUFFIX}"));
     let is_new = !path.exists();
+    if !dir.exists() {
+        create_private_dir(dir)?;
+    }
     let synced = file::sync(&file::open_or_create(&path)?).and_then(|()| sync_dir(dir));
     // The operator is told that it failed, so the next start must not apply it.
     if synced.is_err() && is_new {
@@ -25,5 +28,8 @@ pub fn add(dir: &Path, hash: &BlockHash) -> io::Result<()> {
 pub fn list(dir: &Path) -> io::Result<Vec<BlockHash>> {
     let hash_in =
         |entry: fs::DirEntry| entry.file_name().to_str()?.strip_suffix(SUFFIX)?.parse().ok();
+    if !dir.try_exists()? {
+        return Ok(Vec::new());
+    }
     fs::read_dir(dir)?.filter_map(|entry| entry.map(hash_in).transpose()).collect()
 }

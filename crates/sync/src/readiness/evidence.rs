@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use ferro_chain::HeaderId;
 use ferro_relay::heartbeats::Round;
 use ferro_relay::peers::Trust;
 use ferro_wire::Purpose;
@@ -44,6 +45,10 @@ impl Readiness {
         let missing =
             required.into_iter().find(|id| !is_seen(*id) && *id != cx.peers.membership().id);
         self.missing = missing.filter(|_| cx.is_builder);
+        let is_level = |tip: HeaderId| cx.chain.tree()[tip].height() >= cx.best_height();
+        if cx.peer_tips().any(|peer| !peer.is_ahead() && peer.tip.is_some_and(is_level)) {
+            self.dialled_at = self.dialled_at.min(now);
+        }
 
         let is_coming = cx.blocks.awaits_blocks_until(cx.chain, now).is_some();
         let is_asking = cx.peers.is_dialling(Purpose::Gossip)
@@ -59,7 +64,19 @@ impl Readiness {
             is_coming && cx.all_tips().iter().any(|peer| peer.says(TipRelation::Ahead));
         let is_cut_off = matches!(state, State::Woken(at, _) if now >= at + limit) && !is_being_led;
         let is_still = cx.chain.is_settled() || self.has_started() && cx.chain.is_stuck();
+        if let State::Woken(at, round) = state {
+            self.unanswered_waking = (!is_proven).then_some((at, round));
+        }
         (is_proven || is_cut_off) && is_still
+    }
+
+    /// Whether it has lately woken, and no builder has answered. With nobody to ask it soon saves packages again,
+    /// but a read can wait for the links to come back.
+    pub(super) fn awaits_an_answer(&self, cx: &Context<'_>) -> bool {
+        self.unanswered_waking.is_some_and(|(at, round)| {
+            cx.clock.now < at + WAKING_LIMIT
+                && !cx.builder_tips_since(round).any(|peer| peer.says(TipRelation::Had))
+        })
     }
 
     /// `None` if there is no evidence that we have the tip. Otherwise how long to wait for better.
@@ -116,15 +133,19 @@ impl Readiness {
     }
 
     /// Whether it is a builder with nobody to ask, whose disk its relays may yet show to be old. Their word counts for
-    /// nothing, but the headers that they bring are signed. After a short outage they all dial at once.
+    /// little, but the headers that they bring are signed. Silence shows nothing, so the wait for the others begins
+    /// only when one has shown as much of the chain, and no more. After a short outage they all dial at once.
     pub(super) fn awaits_diallers(&self, cx: &Context<'_>) -> bool {
         let is_alone = || cx.is_builder && cx.peers.required_peers().is_empty();
-        let is_dialled = || cx.peer_tips().any(|peer| peer.tip == Some(cx.chain.tip_id()));
-        let wait = || if is_dialled() && self.is_tip_recent(cx) { SHORT_GRACE } else { REDIAL };
+        let wait = || if self.is_tip_recent(cx) { SHORT_GRACE } else { REDIAL };
+        // Where blocks come only on request, it signs none by itself, so it waits for good only if it knows of more.
+        let is_patient =
+            || cx.chain.params().block_interval_s > 0 || cx.best_height() < self.former_height;
         self.has_had_peers
             && !self.has_started()
             && is_alone()
-            && cx.clock.now < self.began_at + wait()
+            && cx.clock.now < self.dialled_at + wait()
+            && (cx.clock.now < self.began_at + REDIAL || is_patient())
     }
 
     fn is_tip_recent(&self, cx: &Context<'_>) -> bool {

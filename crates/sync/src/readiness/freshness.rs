@@ -62,6 +62,7 @@ impl Readiness {
         let is_cut_off =
             self.is_outrun(cx) || !self.is_confirmed_within(cx, interval.max(LEAST_READS));
         self.why_not_ready(cx)
+            .or((self.awaits_an_answer(cx) && !cx.is_builder).then_some(Unready::Woken))
             .or(cx.chain.awaits_new_coins().then(|| Unready::Renewing(self.progress())))
             .or((is_cut_off && self.needs_builders(cx)).then_some(Unready::CutOff))
     }

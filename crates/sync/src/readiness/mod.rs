@@ -110,6 +110,10 @@ pub struct Readiness {
     is_new_network: bool,
     /// Whether any node had linked to it before this start.
     has_had_peers: bool,
+    /// The height that it last had, by a witness outside its data directory.
+    former_height: u32,
+    /// When a peer first showed a tip that is level with ours.
+    dialled_at: Moment,
     hearing: Hearing,
     meter: Meter,
     /// Since when several blocks have waited to be validated, or for the disk.
@@ -121,6 +125,8 @@ pub struct Readiness {
     seeking: Seeking,
     /// Since when a lost block has kept the node apart from a chain that it could fetch.
     isolated_since: Moment,
+    /// When the last pause ended, and the first question for the builders since, until there is evidence.
+    unanswered_waking: Option<(Moment, Round)>,
     /// After a pause, the blocks that the node lacks are no news until this moment.
     in_touch_from: Moment,
     trails_since: Moment,
@@ -139,6 +145,8 @@ impl Readiness {
             missing: None,
             is_new_network,
             has_had_peers,
+            former_height: 0,
+            dialled_at: Moment::NEVER,
             hearing: Hearing::default(),
             meter: Meter::new(now),
             lags_since: Moment::NEVER,
@@ -146,6 +154,7 @@ impl Readiness {
             unoffered_height: 0,
             seeking: Seeking::new(seed, now),
             isolated_since: Moment::NEVER,
+            unanswered_waking: None,
             in_touch_from: Moment::START,
             trails_since: Moment::NEVER,
             fell_behind_at: None,
@@ -208,6 +217,11 @@ impl Readiness {
         self.meter.progress
     }
 
+    /// Takes note of the height that a witness outside the data directory last saw.
+    pub fn set_former_height(&mut self, height: u32) {
+        self.former_height = height;
+    }
+
     /// Takes note that the node has been paused.
     pub fn handle_pause(&mut self, cx: &Context<'_>) {
         let now = cx.clock.now;
@@ -245,6 +259,7 @@ impl Readiness {
             self.state = State::Ready;
             tracing::warn!(height = cx.chain.tip().height, "ready by the operator's order");
         }
+        self.unanswered_waking = None;
         (self.hearing.is_assumed, self.hearing.has_confirmed) = (true, true);
         self.review_freshness(cx);
     }

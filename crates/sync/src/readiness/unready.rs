@@ -49,10 +49,10 @@ impl fmt::Display for Unready {
                 "it is starting, and has heard neither from a ready peer nor from {id}. If that node {gone}"
             ),
             Self::Undialled => f.write_str(
-                "it is starting, and gives the nodes that dial it a few seconds to show it later blocks",
+                "it is starting, and waits for its relays to dial it, since they may have later blocks. If they are gone for good, call assumeready",
             ),
             Self::Empty => f.write_str(
-                "it is a builder with no block, and waits for a ready builder or peer to show it the chain. If the network is new, start it once with --new-network",
+                "it is a builder with no block, and waits for a ready builder or peer to show it the chain. If the network is new, start it once with --new-network. If it has had blocks and every copy is lost, call assumeready 0",
             ),
             Self::Lacking => write!(
                 f,

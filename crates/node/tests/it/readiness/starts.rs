@@ -273,3 +273,19 @@ fn a_sole_builder_that_names_nobody_lets_its_relays_show_that_its_disk_is_old() 
         assert_eq!(rig.first_answer(0, 15), Some(5));
     }
 }
+
+#[test]
+fn silence_ends_no_start_of_a_sole_builder_that_signs_by_the_clock_or_has_had_more() {
+    for (interval_s, former_height) in [(3_600, 5), (0, 6)] {
+        let mut rig = chain_of(super::scheduled(layout(1, 1, &[(1, 0)]), interval_s), 0);
+        rig.hosts[0].remembers = true;
+        rig.mine(0, 5);
+        rig.run_s(5);
+        rig.kill(1, 0);
+        rig.restart(0);
+        rig.node_mut(0).set_former_height(former_height);
+        assert_eq!(rig.first_answer(0, 120), None);
+        rig.start(1);
+        assert!(rig.first_answer(0, 15).is_some());
+    }
+}

@@ -116,7 +116,7 @@ fn an_idle_relay_notices_a_pause_of_just_over_a_second_whenever_it_begins() {
 
 #[test]
 fn a_woken_node_that_reaches_nobody_counts_as_cut_off() {
-    for (is_dead, seconds) in [(true, 3), (false, 11)] {
+    for is_dead in [true, false] {
         let mut rig = chain_of(layout(1, 2, &[(1, 0)]), 1);
         rig.hosts[1].is_paused = true;
         rig.hosts[0].is_paused = !is_dead;
@@ -124,8 +124,22 @@ fn a_woken_node_that_reaches_nobody_counts_as_cut_off() {
         rig.run_s(3);
         rig.hosts[1].is_paused = false;
         rig.ask(1, active());
-        assert_eq!(rig.first_answer(1, seconds), Some(1));
+        assert_eq!(rig.first_answer(1, 11), Some(1));
     }
+}
+
+#[test]
+fn a_woken_relay_with_nobody_to_ask_saves_at_once_and_holds_its_reads() {
+    let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
+    rig.hosts[1].is_paused = true;
+    rig.kill(0, 0);
+    rig.run_s(3);
+    rig.hosts[1].is_paused = false;
+    rig.ask(1, active());
+    rig.run_s(3);
+    assert!(rig.node(1).is_ready());
+    assert!(!rig.happens(6, |rig| rig.node(1).why_no_reads().is_none()));
+    assert!(rig.happens(3, |rig| rig.node(1).why_no_reads().is_none()));
 }
 
 #[test]
