@@ -27,7 +27,7 @@ use crate::main_loop::{Exit, MainLoop, clock_at};
 use crate::pace::Pace;
 use crate::restart::restart_at_lost_blocks;
 use crate::rpc::{EventLog, NodeIdentity, Server};
-use crate::storage::{HeightNote, Storage, Witness};
+use crate::storage::{Storage, Witness};
 use crate::workers::{Workers, verifying_threads};
 use crate::{NodeHandle, logs};
 
@@ -74,8 +74,7 @@ fn serve(
     let may_prune = has_limit && !config.is_builder();
     let (mut storage, mut disk) =
         Storage::open(&config.node.datadir, had_records, may_prune, handle.clone())?;
-    let has_begun = witness.blocks.is_noted();
-    disk.is_new_network |= config.is_new_network && !has_begun;
+    disk.is_new_network |= config.is_new_network && !witness.blocks.is_noted();
     let (group_log, log) = GroupLog::open(&config.node.datadir)?;
     disk.log = log;
     if config.node.group.members.is_empty() {
@@ -100,14 +99,8 @@ fn serve(
     storage.bind_to(config.network.network().id, &node)?;
     let mut group_log = Some(group_log);
     group_log.take_if(|_| node.group().is_none()).into_iter().for_each(GroupLog::discard);
-    if config.is_new_network && has_begun {
-        warn!("--new-network is ignored, since this builder has had blocks of this network");
-    } else if config.is_new_network && config.is_builder() {
-        storage.note_new_network();
-    }
     if config.is_builder() {
-        let note = storage.height_note.insert(HeightNote::new(witness.blocks));
-        node.set_former_height(note.height());
+        storage.witness_chain(witness.blocks, config.is_new_network, &mut node);
     }
 
     let (network, id) = (config.network.network().id, identity.id());

@@ -21,7 +21,8 @@ use rustix::process::geteuid;
 use self::format::Format;
 pub(crate) use self::identity::Identity;
 pub use self::runs::Reach;
-pub(crate) use self::witness::{Fact, HeightNote, Witness};
+pub(crate) use self::witness::Witness;
+use self::witness::{Fact, HeightNote};
 use crate::handle::Request;
 use crate::{NodeHandle, StartError};
 
@@ -39,7 +40,7 @@ pub(crate) struct Storage {
     format: Arc<Format>,
     dir: Arc<DataDir>,
     /// Only a builder has one.
-    pub(crate) height_note: Option<Arc<HeightNote>>,
+    height_note: Option<Arc<HeightNote>>,
 }
 
 /// Opens the saved store whatever has become of it, and marks it if it may have lost records.
@@ -129,11 +130,20 @@ impl Storage {
         Ok(())
     }
 
-    /// Keeps the operator's word that the network is new, so that a restart before the first block needs none.
-    pub(crate) fn note_new_network(&self) {
-        if let Err(error) = self.dir.remember(NEW_NETWORK_FILE, &[]) {
+    /// Sets a builder's witness going. It keeps the operator's word that the network is new, so that a restart before
+    /// the first block needs none.
+    pub(crate) fn witness_chain(
+        &mut self,
+        had_blocks: Fact,
+        is_new_network: bool,
+        node: &mut Node,
+    ) {
+        if is_new_network && had_blocks.is_noted() {
+            tracing::warn!("--new-network is ignored, since this builder has had blocks");
+        } else if is_new_network && let Err(error) = self.dir.remember(NEW_NETWORK_FILE, &[]) {
             tracing::warn!(%error, "cannot note that the network is new");
         }
+        node.set_former_height(self.height_note.insert(HeightNote::new(had_blocks)).height());
     }
 
     /// Call it before anything that `node` has done leaves the process.
