@@ -35,7 +35,7 @@ pub use self::options::{Options, on_or_off};
 pub use self::plan::{Layout, Lone, Member, Plan};
 pub use self::ports::claim_address;
 pub use self::process::Process;
-pub use self::scratch::ScratchNetwork;
+pub use self::scratch::{Scratch, ScratchNetwork};
 
 /// One element of `nodes.json`: a running node, and how to reach and restart it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -76,6 +76,12 @@ pub struct Options {
 }
 
 impl Options {
+    /// The same, with a history in the network's directory unless it has another place.
+    pub fn recorded_in(self, directory: &Directory) -> Self {
+        let history = self.history.or_else(|| Some(directory.path().join("history.jsonl")));
+        Self { history, ..self }
+    }
+
     /// A silent run of `profile`, on a network that others may be using.
     pub fn new(profile: Profile) -> Self {
         Self {

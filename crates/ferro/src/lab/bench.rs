@@ -71,7 +71,7 @@ pub struct Args {
     // on a crowded machine. Turn it on to tell a queue in the node from one in the kernel (`journal/harder-loads.md`).
     #[arg(long, conflicts_with = "outages")]
     own_cores: bool,
-    /// Record what was sent and what came back
+    /// Where to record what was sent and what came back [default: a file that only a failure keeps]
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
     /// The `ferro` that runs the nodes, to measure another version [default: this one]
@@ -133,6 +133,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let timing = (interval, options.profile.duration);
         let weather = args.storms.gather(&mut network, slots, timing).await?;
 
+        let options = options.recorded_in(network.directory());
         let report = ferro_load::run(network.directory(), &options).await?;
         let has_weathered = weather.conclude().await?;
         if !report.passed() {
@@ -170,7 +171,7 @@ async fn next_block(builder: &NodeEntry) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The logs are about to be deleted, so whatever went wrong in them is shown first.
+/// Shows the first things that went wrong in each node's log.
 fn print_logs(network: &ScratchNetwork) {
     for node in network.nodes() {
         let log = std::fs::read_to_string(network.directory().log_path(&node.name));

@@ -11,6 +11,7 @@ use ferro_load::hostile::ATTACKS;
 use serde_json::{Value, json};
 
 use crate::harness::{FERRO, Network, Node, RUNTIME, rescue};
+use crate::run_dir::RunDir;
 
 /// Far more than an idle node needs, and less than any attack sends if nothing holds it back.
 const MAX_MEMORY_BYTES: f64 = 300e6;
@@ -72,7 +73,12 @@ fn rescues_get_through_every_attack_and_honest_links_stay() {
 fn the_hostile_benchmark_runs_every_attack_and_times_every_class() {
     let size = "--nodes 10 --builders 4 --rate 50 --seconds 10 --scale 2";
     let arguments = format!("bench --hostile --json {size}");
-    let output = Command::new(FERRO).args(arguments.split(' ')).output().unwrap();
+    let scratch = RunDir::new();
+    let output = Command::new(FERRO)
+        .args(arguments.split(' '))
+        .env("TMPDIR", scratch.path())
+        .output()
+        .unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).expect("a report, pass or fail");
     let attacks = report["attacks"].as_array().unwrap();
     assert_eq!(attacks.len(), ATTACKS.len());

@@ -7,6 +7,7 @@ use std::process::{Command, Output, Stdio};
 use serde_json::{Value, json};
 
 use crate::harness::FERRO;
+use crate::run_dir::RunDir;
 
 pub const EXPECTED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/expected-failures");
 
@@ -16,8 +17,8 @@ fn run(command: &str, dir: &Path, flags: &str) -> Output {
     ferro.args(flags.split_whitespace()).output().unwrap()
 }
 
-fn survive(flags: &str) -> tempfile::TempDir {
-    let dir = tempfile::tempdir().unwrap();
+fn survive(flags: &str) -> RunDir {
+    let dir = RunDir::new();
     let small = "--nodes 4 --rate 100 --seconds 30 --gap-ms 200 --at-once 3 --untimed";
     let flags = format!("{small} {flags}");
     let output = run("faults", dir.path(), &flags);

@@ -6,13 +6,13 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tempfile::TempDir;
 
 use crate::harness::{FERRO, until};
+use crate::run_dir::RunDir;
 
 /// A directory with a plan in it.
 struct Deployment {
-    dir: TempDir,
+    dir: RunDir,
     hosts: Vec<String>,
 }
 
@@ -25,7 +25,7 @@ impl Deployment {
         // Addresses that no other test process uses.
         let [.., high, low] = std::process::id().to_be_bytes();
         let hosts = (first..).take(parts.len()).map(|host| format!("127.{high}.{low}.{host}"));
-        let deployment = Self { dir: TempDir::new().unwrap(), hosts: hosts.collect() };
+        let deployment = Self { dir: RunDir::new(), hosts: hosts.collect() };
         let lines =
             deployment.hosts.iter().zip(parts).map(|(host, part)| format!("{host} {part}\n"));
         fs::write(deployment.dir.path().join("hosts"), lines.collect::<String>()).unwrap();

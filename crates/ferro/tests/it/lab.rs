@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 
 use crate::harness::{FERRO, Network, until};
+use crate::run_dir::RunDir;
 
 /// Starts `ferro` with its temporary files under `scratch`.
 fn start(scratch: &Path, words: &str) -> Child {
@@ -29,10 +30,22 @@ fn finish(child: Child) -> String {
 
 /// Runs a command that starts its own nodes, and checks that it leaves no files.
 fn run_tidily(words: &str) -> String {
-    let scratch = tempfile::tempdir().unwrap();
+    let scratch = RunDir::new();
     let output = finish(start(scratch.path(), words));
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
     output
+}
+
+#[test]
+fn a_failed_benchmark_keeps_its_logs_and_no_data() {
+    let scratch = RunDir::new();
+    let mut bench = start(scratch.path(), "bench --nodes 2 --builders 1 --program /bin/false");
+    assert!(!bench.wait().unwrap().success());
+    let entries = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let network = entries(scratch.path()).next().expect("the network's directory is kept");
+    let nodes = Vec::from_iter(entries(&network).filter(|path| path.is_dir()));
+    assert!(nodes.iter().any(|node| node.join("node.log").exists()));
+    assert!(nodes.iter().all(|node| !node.join("node.key").exists()));
 }
 
 #[test]
@@ -54,7 +67,7 @@ fn the_electrum_benchmark_gets_right_answers() {
 fn every_class_of_a_herd_and_of_outages_arrives() {
     let small = "--nodes 8 --builders 4 --block-interval 3 --rate 20 --json";
     for load in ["--herd 60 --blocks 2", "--outages"] {
-        let scratch = tempfile::tempdir().unwrap();
+        let scratch = RunDir::new();
         let output = start(scratch.path(), &format!("bench {load} {small}")).wait_with_output();
         let report: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
         assert!((0..3).all(|class| report["rows"][class]["p50_s"].is_number()), "{report}");

@@ -34,6 +34,7 @@ mod readme;
 mod rescue;
 mod restarts;
 mod router;
+mod run_dir;
 mod samples;
 mod status;
 mod tap;

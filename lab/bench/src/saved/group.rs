@@ -3,11 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use ferro_launcher::{Gateway, LocalNetwork, NetworkError, NodeEntry, Process};
+use ferro_launcher::{Gateway, LocalNetwork, NetworkError, NodeEntry, Process, Scratch};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde_json::Value;
-use tempfile::TempDir;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -20,7 +19,7 @@ pub(super) async fn run(
     options: &Options,
     say: impl Fn(String),
 ) -> Result<(), WatchtowerError> {
-    let scratch = TempDir::with_prefix("ferro-").map_err(NetworkError::from)?;
+    let scratch = Scratch::new().map_err(NetworkError::from)?;
     let shape = ferro_launcher::Options {
         nodes: 4,
         group: Some(3),

@@ -16,7 +16,7 @@ use ferro_chain::Txid;
 use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_launcher::Process;
-use ferro_launcher::{LocalNetwork, NetworkError};
+use ferro_launcher::{LocalNetwork, NetworkError, Scratch};
 use ferro_measure::Percentiles;
 use ferro_rpc::client::{CallError, Client};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -25,7 +25,6 @@ use rand_chacha::ChaCha8Rng;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
-use tempfile::TempDir;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -88,7 +87,7 @@ pub async fn run(
     if options.group {
         return group::run(program, options, say).await;
     }
-    let directory = TempDir::with_prefix("ferro-").map_err(NetworkError::from)?;
+    let directory = Scratch::new().map_err(NetworkError::from)?;
     let shape = ferro_launcher::Options {
         nodes: 1,
         block_interval_s: 0,

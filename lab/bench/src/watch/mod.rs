@@ -11,12 +11,11 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use ferro_launcher::{Gateway, LocalNetwork, NodeEntry, Process};
+use ferro_launcher::{Gateway, LocalNetwork, NodeEntry, Process, Scratch};
 use ferro_rpc::client::Client;
 use ferro_rpc::info::Status;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -70,7 +69,7 @@ enum Disk {
 
 /// Runs the benchmark with `program` as the nodes, the gateway and the load, and gives each finding to `say`.
 pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> anyhow::Result<()> {
-    let (scratch, builders) = (TempDir::with_prefix("ferro-")?, usize::from(options.builders));
+    let (scratch, builders) = (Scratch::new()?, usize::from(options.builders));
     let (mut network, gateway) = start_network(program, scratch.path(), builders)?;
     let (nodes, wallet) = (network.nodes().to_vec(), gateway.entry().client()?);
     let channels = Channels::new(options, cheats::most_cheats(options));
@@ -97,8 +96,7 @@ pub async fn run(program: &Path, options: &Options, say: impl Fn(String)) -> any
     say(format!("one that is emptied does after {seconds:.1} s"));
 
     // The traffic's records would be sent to the builders again, since the new group has a new chain.
-    let (elsewhere, held) =
-        (TempDir::with_prefix("ferro-")?, (options.channels as usize, options.armed.into()));
+    let (elsewhere, held) = (Scratch::new()?, (options.channels as usize, options.armed.into()));
     if options.restore {
         say(transfer(program, "backup", gateway.entry(), elsewhere.path()).await?);
     }

@@ -204,8 +204,8 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let outcomes = bench.wallets.await_all().await.to_vec();
     let deadlines_missed = bench.miner.see_out_deadlines(&outcomes).await;
     bench.phases.end("deadlines");
-    let is_dead = |node: &usize| !network.is_running(*node);
-    let dead_nodes = (0..network.nodes().len()).filter(is_dead).count();
+    bench.run.recorder.flush().await?;
+    let dead_nodes = (0..network.nodes().len()).filter(|node| !network.is_running(*node)).count();
     Ok(Report {
         hosts: 1,
         is_full_size: cast::is_full_size(options),
@@ -272,5 +272,5 @@ async fn begin_traffic(
         pool_vbytes: cast.relay_pool_vbytes,
     };
     let traffic = super::Options { profile, alone: false, ..options.traffic.clone() };
-    super::begin(network.directory(), &traffic, terrain).await
+    super::begin(network.directory(), &traffic.recorded_in(network.directory()), terrain).await
 }

@@ -84,7 +84,8 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let profile = Profile { duration, rescues_per_s: 0.0, exits_per_s: 0.0, ..usual };
     let traffic = crate::Options { profile, alone: false, ..options.traffic.clone() };
     let Begun { run, workload, feedback, mut observers, meters } =
-        crate::begin(network.directory(), &traffic, terrain).await?;
+        crate::begin(network.directory(), &traffic.recorded_in(network.directory()), terrain)
+            .await?;
     let (mut traffic, sending) = (JoinSet::new(), run.clone());
     traffic.spawn(async move { sender::send_all(&sending, workload, feedback).await });
 
@@ -98,5 +99,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let promised = Duration::from_secs_f64(PROMISED_S);
     _ = tokio::join!(timeout(promised, traffic.join_all()), sleep(promised.min(block_interval)));
     let node_stages = NodeStages::scrape(&run).await;
-    Ok(Report { rows, node_stages, ordinary: closing::take_stock(&run, meters).await })
+    let ordinary = closing::take_stock(&run, meters).await;
+    run.recorder.flush().await?;
+    Ok(Report { rows, node_stages, ordinary })
 }

@@ -1,0 +1,21 @@
+"""A temporary directory that is kept if its run fails."""
+
+import contextlib
+import shutil
+import sys
+import tempfile
+
+
+@contextlib.contextmanager
+def directory():
+    path, has_failed = tempfile.mkdtemp(prefix="ferro-"), False
+    try:
+        yield path
+    except (Exception, SystemExit) as error:
+        has_failed = not isinstance(error, SystemExit) or bool(error.code)
+        raise
+    finally:
+        if has_failed:
+            print(f"The run's files are kept in {path}", file=sys.stderr)
+        else:
+            shutil.rmtree(path)
