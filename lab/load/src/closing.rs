@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferro_chain::BlockHash;
 use ferro_chain::wallet::FAUCET_ADDRESS;
 use ferro_launcher::Process;
-use ferro_measure::{Event, Ledger, PROMISED_S, Percentiles, Report, Usage, Violation};
+use ferro_measure::{Event, Ledger, PROMISED_S, Report, Usage, Violation};
 use ferro_rpc::client::CallError;
 use futures_util::future::join_all;
 use serde::Deserialize;
@@ -53,31 +53,29 @@ pub(super) async fn close(run: &Run, mine: bool, start_meters: Vec<Option<Meter>
     for builder in run.running_builders() {
         _ = record_pool(run, builder).await;
     }
-    judge(run, Ledger::report).await
+    judge(run).await
 }
 
 /// Reads what the nodes have spent, and where the ordinary traffic ended up.
 pub(super) async fn take_stock(run: &Run, meters: Vec<Option<Meter>>) -> Report {
-    let (patience, began) = (Duration::from_secs(5), Instant::now());
-    let is_slow = timeout(patience, await_agreement(run)).await.is_err();
+    let patience = Duration::from_secs(5);
+    _ = timeout(patience, await_agreement(run)).await;
     record_usage(run, meters).await;
     let pools = run.running_builders().map(|builder| record_pool(run, builder));
     _ = timeout(2 * patience, join_all(pools)).await;
-    let report = judge(run, Ledger::report_under_attack).await;
-    if is_slow {
-        eprintln!("the tips were slow to agree, and were judged after {:.0?}", began.elapsed());
-    }
-    report
+    let polling_gap = run.watchlist().polling_gap();
+    let report = run.recorder.read(move |ledger| ledger.report_under_attack(polling_gap)).await;
+    with_stragglers(run, report).await
 }
 
 /// A block may come at any time, so the tips are compared and judged in one step.
-pub(super) async fn judge(run: &Run, report: fn(&Ledger, Percentiles) -> Report) -> Report {
+pub(super) async fn judge(run: &Run) -> Report {
     let polling_gap = run.watchlist().polling_gap();
     let give_up = Instant::now() + AGREEMENT_PATIENCE;
     loop {
         let is_last_try = Instant::now() > give_up;
         let judge = move |ledger: &Ledger| {
-            (ledger.tips_agree() || is_last_try).then(|| report(ledger, polling_gap))
+            (ledger.tips_agree() || is_last_try).then(|| ledger.report(polling_gap))
         };
         match run.recorder.read(judge).await {
             Some(report) => return with_stragglers(run, report).await,

@@ -251,12 +251,7 @@ impl<'a> Merger<'a> {
             }
             ledger.add_subtotal(subtotal);
         }
-        let rules = if self.script.hostility.is_some() {
-            Ledger::report_under_attack
-        } else {
-            Ledger::report
-        };
-        let report = rules(&ledger, polling_gap.unwrap_or_else(|| [].into_iter().collect()));
+        let report = ledger.report(polling_gap.unwrap_or_else(|| [].into_iter().collect()));
         let hosts = self.plan.hosts().len();
         let hostile = self.script.hostility.and_then(|hostility| {
             let facts = (hosts, hostility.scale_percent, self.nodes_died.len());

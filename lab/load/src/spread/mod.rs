@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_launcher::{Directory, Member, NodeEntry, Plan, Process};
-use ferro_measure::{Answer, Event, Ledger, Setup, Usage};
+use ferro_measure::{Answer, Event, Setup, Usage};
 use ferro_workload::Submission;
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
@@ -164,9 +164,7 @@ impl Visit<'_> {
         sleep_until(start + script.length()).await;
         closing::await_agreement(&run).await;
         closing::record_usage(&run, meters).await;
-        let rules =
-            if script.hostility.is_some() { Ledger::report_under_attack } else { Ledger::report };
-        let (report, accounts) = tokio::join!(closing::judge(&run, rules), Accounts::draw_up(&run));
+        let (report, accounts) = tokio::join!(closing::judge(&run), Accounts::draw_up(&run));
         observers.shutdown().await;
         for (node, member) in run.nodes.iter().zip(&share) {
             if !node.is_running() && node.process.is_none_or(Process::is_gone) {
