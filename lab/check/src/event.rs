@@ -99,6 +99,8 @@ pub enum Event {
     Fault(Fault),
     /// Whatever a node had written between these times was taken from it.
     DiskLost { node: usize, from_us: u64, until_us: u64 },
+    /// A node has salvaged its saved packages. We had `harmed` these of its stored values, which are in hex.
+    Salvaged { node: usize, at_us: u64, harmed: Vec<String> },
     /// A node's process ended unasked. `damaged` says that one of its files had been corrupted.
     Exited { at_us: u64, node: usize, damaged: bool, log: String },
     /// Traffic and faults ended, and blocks were made until no more would confirm. These are the

@@ -16,6 +16,7 @@ use crate::event::{Event, Setup, Sighting, Submission};
 use crate::ledger::Ledger;
 use crate::line::Line;
 use crate::reply::Verdict;
+use crate::salvage::Salvage;
 
 /// Enough of a line to recognize it. The rest is in the file.
 const EXCERPT_CHARS: usize = 200;
@@ -32,6 +33,7 @@ pub struct History {
     /// The events that are about nodes rather than submissions or blocks, file after file.
     pub(crate) observations: Vec<(Event, Line)>,
     disk_losses: Vec<(usize, RangeInclusive<u64>)>,
+    salvages: Vec<Salvage>,
 }
 
 /// One submission, and what came of it.
@@ -114,6 +116,22 @@ impl History {
 
     /// When we first did so.
     pub(crate) fn disk_lost_us(&self, node: usize, from_us: u64, until_us: u64) -> Option<u64> {
+        let salvages = self.salvages_since(node, from_us).map(|salvage| salvage.at_us);
+        salvages.chain(self.disk_taken_us(node, from_us, until_us)).min()
+    }
+
+    /// Whether we took away or damaged the very record that `answer` acknowledged.
+    pub(crate) fn lost_record(&self, package: &Package, answer: &Answer) -> bool {
+        let mut salvages = self.salvages_since(answer.node, package.sent_us);
+        self.disk_taken_us(answer.node, package.sent_us, answer.at_us).is_some()
+            || salvages.any(|salvage| salvage.may_lose(&package.txids, &self.ledger))
+    }
+
+    fn salvages_since(&self, node: usize, from_us: u64) -> impl Iterator<Item = &Salvage> {
+        self.salvages.iter().filter(move |it| it.node == node && from_us <= it.at_us)
+    }
+
+    fn disk_taken_us(&self, node: usize, from_us: u64, until_us: u64) -> Option<u64> {
         let losses = self.disk_losses.iter().filter(|(of, _)| *of == node).map(|(_, lost)| lost);
         let losses = losses.filter(|lost| until_us >= *lost.start() && from_us <= *lost.end());
         losses.map(|lost| *lost.end()).min()
@@ -195,6 +213,9 @@ impl History {
             Event::DiskLost { node, from_us, until_us } => {
                 self.disk_losses.push((node, from_us..=until_us));
             }
+            Event::Salvaged { node, at_us, harmed } => {
+                self.salvages.push(Salvage::new(node, at_us, &harmed)?);
+            }
             event => self.observations.push((event, line)),
         }
         Ok(())
@@ -207,6 +228,7 @@ fn times(event: &mut Event) -> Vec<&mut u64> {
             submission.scheduled_us.iter_mut().chain([at_us]).collect()
         }
         Event::Answered { at_us, .. }
+        | Event::Salvaged { at_us, .. }
         | Event::Arrived { at_us, .. }
         | Event::Tip(Sighting { at_us, .. })
         | Event::Mined(Sighting { at_us, .. })

@@ -20,6 +20,7 @@ mod line;
 mod outages;
 mod reply;
 mod report;
+mod salvage;
 
 pub use self::checks::{Rules, judge};
 pub use self::expected::Expected;

@@ -28,6 +28,7 @@ mod observer;
 mod processes;
 mod rivals;
 mod saboteur;
+mod segments;
 mod uncontested;
 mod witness;
 

@@ -13,6 +13,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use crate::Error;
+use crate::disks::Damage;
 use crate::links::address;
 use crate::witness::{Witness, lock};
 
@@ -24,8 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Processes {
     network: Mutex<LocalNetwork>,
-    /// Each node's files that we have damaged.
-    damaged: Mutex<Vec<Vec<PathBuf>>>,
+    /// What we have done to each node's files.
+    damaged: Mutex<Vec<Vec<Damage>>>,
     /// How long each node's log was when it was last started.
     log_starts: Mutex<Vec<usize>>,
 }
@@ -40,7 +41,7 @@ impl Processes {
             block_in_place(|| LocalNetwork::start_at(program, dir, options, &placements))?;
         Ok(Self {
             network: network.into(),
-            damaged: vec![Vec::new(); options.nodes].into(),
+            damaged: Vec::from_iter((0..options.nodes).map(|_| Vec::new())).into(),
             log_starts: vec![0; options.nodes].into(),
         })
     }
@@ -74,13 +75,14 @@ impl Processes {
         set_disk_full(&lock(&self.network), node, is_full)
     }
 
-    pub fn note_damage(&self, node: usize, file: PathBuf) {
-        lock(&self.damaged)[node].push(file);
+    pub fn note_damage(&self, node: usize, damage: Damage) {
+        lock(&self.damaged)[node].push(damage);
     }
 
     pub fn wipe(&self, witness: &Witness, node: usize) -> io::Result<()> {
         witness.record(Event::DiskLost { node, from_us: 0, until_us: witness.now_us() });
-        lock(&self.damaged)[node] = vec![self.datadir(node).join("saved")];
+        lock(&self.damaged)[node] =
+            vec![Damage { file: self.datadir(node).join("saved"), values: Vec::new() }];
         block_in_place(|| fs::remove_dir_all(self.datadir(node)))
     }
 
@@ -109,7 +111,7 @@ impl Processes {
             if attempt == 1 {
                 // The chain can be fetched again, so it is no cause to stay down.
                 let chain = self.datadir(node).join("chain");
-                lock(&self.damaged)[node].retain(|file| !file.starts_with(&chain));
+                lock(&self.damaged)[node].retain(|it| !it.file.starts_with(&chain));
             }
         }
         Err(Error::Plan("a node will not start, even with an empty disk"))
@@ -124,7 +126,9 @@ impl Processes {
         if lock(&self.damaged)[node].is_empty() {
             return Err(Error::Plan("a node's saved packages are incomplete with no damage"));
         }
-        witness.record(Event::DiskLost { node, from_us: 0, until_us: witness.now_us() });
+        let values = |damage: &mut Damage| std::mem::take(&mut damage.values);
+        let harmed = lock(&self.damaged)[node].iter_mut().flat_map(values).collect();
+        witness.record(Event::Salvaged { node, at_us: witness.now_us(), harmed });
         witness.reply_to(node, "markcomplete", json!([])).await;
         Ok(())
     }
@@ -138,7 +142,7 @@ impl Processes {
         let lines: Vec<_> = log.lines().filter(|line| !line.starts_with(' ')).collect();
         let log = lines[lines.len().saturating_sub(5)..].join("\n");
         let chain = self.datadir(node).join("chain");
-        let has_bad_chain = lock(&self.damaged)[node].iter().any(|file| file.starts_with(&chain));
+        let has_bad_chain = lock(&self.damaged)[node].iter().any(|it| it.file.starts_with(&chain));
         let damaged = has_bad_chain && log.contains("damage");
         witness.record(Event::Exited { at_us: witness.now_us(), node, damaged, log });
     }

@@ -192,8 +192,8 @@ impl Saboteur {
         match kind {
             Kind::EmptyDisk => processes.wipe(witness, node)?,
             Kind::DamagedFile => {
-                let file = block_in_place(|| disks::damage(&datadir, rng))?;
-                file.into_iter().for_each(|file| processes.note_damage(node, file));
+                let damage = block_in_place(|| disks::damage(&datadir, rng))?;
+                damage.into_iter().for_each(|damage| processes.note_damage(node, damage));
             }
             Kind::OldDisk => {
                 let backup = datadir.with_extension("old");

@@ -1,7 +1,7 @@
 //! The three ways in which a record may end: it is abandoned, superseded or buried.
 //!
 //! Eviction is not among them. The only other excuse for a missing record is that we took away the
-//! disk that it was on.
+//! disk that it was on, or damaged its bytes.
 
 use std::collections::{HashMap, HashSet};
 use std::slice;
@@ -73,7 +73,7 @@ impl<'a> Endings<'a> {
         });
         !self.was_abandoned(package, answer.node, at_us)
             && !is_superseded
-            && !self.history.lost_disk(answer.node, package.sent_us, answer.at_us)
+            && !self.history.lost_record(package, answer)
     }
 
     /// Whether `node` may have abandoned it before `at_us`.

@@ -9,10 +9,11 @@ mod story;
 mod tips;
 mod wallets;
 
+use bitcoin::consensus::encode::serialize_hex;
 use ferro_check::{Check, History};
 use serde_json::{Value, json};
 
-use self::story::{SECOND, Story, block, disk_lost, hash, judge_files, refused, tip};
+use self::story::{SECOND, Story, block, disk_lost, genesis, hash, judge_files, refused, tip};
 
 /// Doctors the honest story, and expects exactly these checks to fail, each with its evidence.
 #[track_caller]
@@ -141,6 +142,18 @@ fn a_lost_record_is_excused_only_by_the_loss_of_the_disk_that_held_it() {
         expect(broken, |story| {
             forget_package(story);
             story.add("", disk_lost(loss.0, loss.1));
+        });
+    }
+}
+
+#[test]
+fn a_salvage_excuses_only_the_records_whose_bytes_were_harmed() {
+    let coins = |range: std::ops::Range<u32>| range.map(|it| serialize_hex(&genesis(it))).collect();
+    let cases: [(Vec<_>, &[Check]); 2] = [(coins(0..10), &[]), (coins(90..99), &[Check::Records])];
+    for (harmed, broken) in cases {
+        expect(broken, |story| {
+            forget_package(story);
+            story.add("", json!({"salvaged": {"node": 1, "at_us": 20 * SECOND, "harmed": harmed}}));
         });
     }
 }
