@@ -1,6 +1,7 @@
 //! Tests of whole nodes, through their inputs and outputs alone.
 
 mod blame;
+mod blameless;
 mod carriers;
 mod deep_reorganizations;
 mod delivery;
