@@ -5,7 +5,7 @@
 - **Kind:** security
 - **Found by:** the independent test of connectors
 - **Cases:** `a_payment_from_a_genesis_coin_leaves_a_wallet_able_to_sync`
-- **Tests:** `a_wallet_finds_the_genesis_coin_that_paid_it`, `a_wallet_finds_the_last_genesis_coin_too`, `a_payment_from_a_genesis_coin_is_received`
+- **Tests:** `a_wallet_finds_the_genesis_coin_that_paid_it`, `a_wallet_finds_the_last_genesis_coin_too`, `a_payment_from_a_genesis_coin_is_received`, `all_wallets_share_one_copy_of_the_genesis_coins`
 
 ## Known issue
 
@@ -29,10 +29,11 @@ For the other coins no cure was found that keeps the promises:
 
 - BDK takes the output by its position, so the last coin needs a transaction of 2³² outputs. That is 38 GB even if they are empty. BDK also keeps the first answer, so the stand-in cannot grow when it is needed.
 - Leaving such a payment out of its payee's history would keep the wallet going, but a history must be whole or an error. An error stops the wallet too.
+- Leaving it out only for a connection that has fetched the stand-in would not last. BDK keeps both answers, so on its next connection it looks like any other wallet.
 - Refusing such payments in pools would not bind a builder, and a rule for blocks would make stored chains invalid.
 
 No transaction has that txid, so a wallet that checks it is stopped by any genesis coin, as before. A new network could be rid of this if real transactions made its first coins.
 
 ## Cost
 
-The server keeps the stand-in's 8 MB of hex once it has been asked for, and a wallet fetches that once for each of its starts.
+The server keeps the stand-in's 8 MB of hex once it has been asked for, and a wallet fetches that once for each of its starts. At first each reply had its own copies, and 80 connections that did not read took the server to 1.5 GB. They now share one.

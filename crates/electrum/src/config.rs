@@ -61,7 +61,10 @@ pub struct Limits {
     /// Scripts that one connection follows.
     pub subscriptions: usize,
     /// Transactions in one script's history.
-    pub history: usize,
+    ///
+    /// A cap spares the server long reads. There is none by default, because anyone could pay a channel's script often
+    /// enough to stop its Lightning node. Set one only where no such node connects. See `journal/long-histories.md`.
+    pub history: Option<usize>,
     /// The memory of all connections: requests, replies and subscriptions.
     pub client_bytes: usize,
 }
@@ -92,7 +95,7 @@ impl Default for Config {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { connections: 20_000, subscriptions: 50_000, history: 100_000, client_bytes: 1 << 30 }
+        Self { connections: 20_000, subscriptions: 50_000, history: None, client_bytes: 1 << 30 }
     }
 }
 
@@ -125,7 +128,7 @@ impl Config {
         let Limits { connections, subscriptions, history, client_bytes } = config.limits;
         source.require_in(1..=1_000_000, "limits.connections", connections)?;
         source.require_in(1..=10_000_000, "limits.subscriptions", subscriptions)?;
-        source.require_in(1..=1_000_000, "limits.history", history)?;
+        source.require_in(1..=1_000_000, "limits.history", history.unwrap_or(1))?;
         source.require_in(16 << 20..=1 << 40, "limits.client_bytes", client_bytes)?;
         let home = path.and_then(Path::parent).unwrap_or(Path::new(""));
         let files = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_rpc::envelope::{Body, Replies};
-use ferro_rpc::error::Code;
+use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::text::Budget;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
@@ -19,6 +19,7 @@ use crate::clients::{Charge, Client};
 use crate::lanes::Lane;
 use crate::methods::{self, Call, Outcome};
 use crate::notifications::SCRIPTS_AT_ONCE;
+use crate::output::Part;
 use crate::session::{Caller, Session};
 
 /// The largest package is 808,000 hex digits.
@@ -32,6 +33,8 @@ const CALLS_PER_TURN: usize = 16;
 const QUEUE_BYTES: usize = 16 << 20;
 /// A longer line takes a turn to be decoded.
 const SHORT_LINE_BYTES: usize = 8 << 10;
+/// A longer result is not copied into its line.
+const SHORT_RESULT_BYTES: usize = 16 << 10;
 const READ_BYTES: usize = 4 << 10;
 /// About what a queued call or reply takes besides its text.
 const OVERHEAD_BYTES: usize = 256;
@@ -40,6 +43,8 @@ const OVERHEAD_BYTES: usize = 256;
 struct Request {
     calls: Vec<Step>,
     replies: Replies,
+    /// The long results, each with its place in that reply.
+    long: Vec<(usize, Part)>,
 }
 
 enum Step {
@@ -69,17 +74,24 @@ impl<T> Queue<T> {
     }
 
     async fn push(&self, item: T, bytes: usize) {
-        let (charge, room) = (self.client.charge(bytes), self.room.clone());
-        let room = room.acquire_many_owned(bytes.min(QUEUE_BYTES) as u32).await;
+        self.push_weighing(item, [bytes; 2]).await;
+    }
+
+    async fn push_weighing(&self, item: T, [held_bytes, weight_bytes]: [usize; 2]) {
+        let (charge, room) = (self.client.charge(held_bytes), self.room.clone());
+        let room = room.acquire_many_owned(weight_bytes.min(QUEUE_BYTES) as u32).await;
         _ = self.sender.send(Queued { item, _room: (room.expect("it never closes"), charge) });
     }
 }
 
-impl Queue<Vec<u8>> {
-    async fn send(&self, text: Vec<u8>) {
-        if !text.is_empty() {
-            let bytes = text.capacity() + OVERHEAD_BYTES;
-            self.push(text, bytes).await;
+impl Queue<Vec<Part>> {
+    async fn send(&self, mut parts: Vec<Part>) {
+        parts.retain(|part| part.weight_bytes() > 0);
+        if !parts.is_empty() {
+            let sum =
+                |size: fn(&Part) -> usize| parts.iter().map(|it| size(it) + OVERHEAD_BYTES).sum();
+            let bytes = [sum(Part::held_bytes), sum(Part::weight_bytes)];
+            self.push_weighing(parts, bytes).await;
         }
     }
 }
@@ -100,14 +112,14 @@ pub async fn serve(caller: &Caller, stream: impl AsyncRead + AsyncWrite) -> io::
             failure = read => failure,
         }
     };
-    tokio::try_join!(work, write_replies(output, unsent)).map(drop)
+    tokio::try_join!(work, write_replies(caller, output, unsent)).map(drop)
 }
 
 async fn read_requests(
     caller: &Caller,
     input: impl AsyncRead + Unpin,
     requests: Queue<Request>,
-    out: &Queue<Vec<u8>>,
+    out: &Queue<Vec<Part>>,
 ) -> io::Result<()> {
     let mut input = BufReader::with_capacity(READ_BYTES, input);
     let mut gathered = Vec::new();
@@ -159,7 +171,7 @@ async fn pass_on(
     mut gathered: Vec<Gathered>,
     is_last: bool,
     requests: &Queue<Request>,
-    out: &Queue<Vec<u8>>,
+    out: &Queue<Vec<Part>>,
 ) {
     let overtakes =
         |(request, ..): &mut Gathered| request.broadcasts().count() == request.calls.len();
@@ -177,7 +189,7 @@ async fn pass_on(
         if overtakes {
             for step in std::mem::take(&mut request.calls) {
                 if let Step::Done(outcome) = step {
-                    request.answer(outcome);
+                    request.answer(outcome.map(Part::from));
                 }
             }
             out.send(request.finish()).await;
@@ -197,7 +209,11 @@ fn decode(line: &[u8]) -> Request {
         (envelope, call.map_or_else(|error| Step::Done(Err(error)), |call| Step::Due(call.into())))
     });
     let (envelopes, calls) = owned.unzip();
-    Request { calls, replies: Replies::new(is_batch, envelopes, &Budget::default()) }
+    Request {
+        calls,
+        replies: Replies::new(is_batch, envelopes, &Budget::default()),
+        long: Vec::new(),
+    }
 }
 
 /// A request that has no id, and fails for this reason.
@@ -216,22 +232,33 @@ impl Request {
         self.calls.iter_mut().filter(|step| step.call().is_some_and(Call::is_broadcast))
     }
 
-    fn answer(&mut self, outcome: Outcome) {
-        self.replies.push(|json| {
-            json.write_all(outcome?.get().as_bytes())
-                .map_err(|why| Code::Misc.because(why.to_string()))
+    fn answer(&mut self, outcome: Result<Part, RpcError>) {
+        self.replies.push(|json| match outcome? {
+            Part::Text(text) if text.len() <= SHORT_RESULT_BYTES => {
+                json.write_all(&text).map_err(|why| Code::Misc.because(why.to_string()))
+            }
+            part => {
+                self.long.push((json.size_bytes(), part));
+                Ok(())
+            }
         });
     }
 
-    fn finish(self) -> Vec<u8> {
-        self.replies.finish().1.to_vec()
+    fn finish(self) -> Vec<Part> {
+        let (mut text, mut parts, mut start) = (self.replies.finish().1.to_vec(), Vec::new(), 0);
+        for (place, part) in self.long {
+            parts.extend([Part::Text(text[start..place].to_vec()), part]);
+            start = place;
+        }
+        parts.push(Part::Text(if start == 0 { text } else { text.split_off(start) }));
+        parts
     }
 }
 
 async fn answer_requests(
     caller: &Caller,
     mut waiting: mpsc::UnboundedReceiver<Queued<Request>>,
-    out: &Queue<Vec<u8>>,
+    out: &Queue<Vec<Part>>,
 ) {
     let mut session = Session::new(caller);
     let (inbox, mut last_script) = (session.inbox.clone(), None);
@@ -245,25 +272,26 @@ async fn answer_requests(
                 let changes = inbox.take(last_script, SCRIPTS_AT_ONCE);
                 last_script = changes.last().map(|(script, _)| *script);
                 let Ok(news) = Box::pin(session.news_of(changes)).await else { return };
-                news
+                vec![Part::Text(news)]
             }
         };
         out.send(session.after_tip(text)).await;
     }
 }
 
-async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<u8> {
-    let (mut bytes, mut charge) = (0, session.caller.client.charge(0));
+async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<Part> {
+    let (mut bytes, mut held_bytes, mut charge) = (0, 0, session.caller.client.charge(0));
     for (count, call) in (1..).zip(std::mem::take(&mut request.calls)) {
         let outcome = match call {
-            Step::Done(outcome) => outcome,
+            Step::Done(outcome) => outcome.map(Part::from),
             _ if bytes > QUEUE_BYTES => {
                 Err(Code::Misc.because("Not run: the batch's reply is already too large"))
             }
             Step::Due(call) => methods::answer(session, &call).await,
         };
-        bytes += outcome.as_ref().map_or(OVERHEAD_BYTES, |json| json.get().len());
-        charge.set(bytes);
+        bytes += outcome.as_ref().map_or(OVERHEAD_BYTES, Part::weight_bytes);
+        held_bytes += outcome.as_ref().map_or(OVERHEAD_BYTES, Part::held_bytes);
+        charge.set(held_bytes);
         request.answer(outcome);
         if count % CALLS_PER_TURN == 0 {
             session.caller.client.give_way(Lane::Next).await;
@@ -273,11 +301,14 @@ async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<u8> {
 }
 
 async fn write_replies(
+    caller: &Caller,
     mut output: impl AsyncWrite + Unpin,
-    mut unsent: mpsc::UnboundedReceiver<Queued<Vec<u8>>>,
+    mut unsent: mpsc::UnboundedReceiver<Queued<Vec<Part>>>,
 ) -> io::Result<()> {
-    while let Some(text) = unsent.recv().await {
-        output.write_all(&text.item).await?;
+    while let Some(Queued { item: parts, _room }) = unsent.recv().await {
+        for part in parts {
+            part.write(caller, &mut output).await?;
+        }
         output.flush().await?;
     }
     output.shutdown().await

@@ -2,7 +2,7 @@
 //!
 //! The `follower` keeps an `index` of scripts in step with the node's chain and pool, and `freshness`
 //! says whether that may answer. A `listener` gives each client a `connection`, which runs its `methods`
-//! and sends its `notifications`. Clients are strangers: `clients` bounds what they hold, `lanes` shares
+//! and writes their `output` and its `notifications`. Clients are strangers: `clients` bounds what they hold, `lanes` shares
 //! out the work, and the node takes their broadcasts in a stranger's role. `old_blocks` deals with a node
 //! that lacks some of the transactions. `docs/lightning.md` is the guide.
 
@@ -17,6 +17,7 @@ mod listener;
 mod methods;
 mod notifications;
 mod old_blocks;
+mod output;
 mod parents;
 mod server;
 mod session;

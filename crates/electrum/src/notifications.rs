@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use crate::freshness::Tip;
 use crate::index::{ReadError, ScriptKey, Status};
 use crate::lanes::Lane;
+use crate::output::Part;
 use crate::session::{Followed, Session};
 use crate::subscriptions::Change;
 
@@ -24,7 +25,7 @@ impl Session<'_> {
     /// Puts before `text` that the tip has moved, if it has and the client follows it. A wallet must
     /// know of a block before it hears of anything that is in it. If `text` names an older tip, the
     /// news follows it too.
-    pub fn after_tip(&mut self, text: Vec<u8>) -> Vec<u8> {
+    pub fn after_tip(&mut self, mut text: Vec<Part>) -> Vec<Part> {
         let is_in_text = std::mem::take(&mut self.is_tip_in_reply);
         let moved =
             self.tip.and_then(|told| self.caller.server.freshness.tip().filter(|tip| *tip != told));
@@ -32,7 +33,9 @@ impl Session<'_> {
         self.tip = moved;
         let mut out = Vec::new();
         notify(&mut out, "blockchain.headers.subscribe", [show_tip(tip)]);
-        [&out[..], &text, if is_in_text { &out } else { &[] }].concat()
+        text.extend(is_in_text.then(|| Part::Text(out.clone())));
+        text.insert(0, Part::Text(out));
+        text
     }
 
     /// The notifications for the scripts that really have changed. The protocol has no way to say that
@@ -59,14 +62,19 @@ impl Session<'_> {
     pub async fn status_in(&self, lane: Lane, key: ScriptKey) -> Result<Status, RpcError> {
         let old =
             self.scripts.get(&key).map(|followed| followed.status.clone()).unwrap_or_default();
-        let update = move |index: &_, limit| old.updated(index, key, limit);
-        self.within_limit(
-            self.caller.read_in(lane, self.caller.server.limits.history, update).await?,
-        )
+        let begin = move |index: &_, limit| old.update(index, key, limit);
+        let mut update = self.caller.read_in(lane, self.caller.history_limit(), begin).await?;
+        loop {
+            if let Some(status) = update.result() {
+                return self.within_limit(status);
+            }
+            let _charge = self.caller.client.charge(update.unread.held_bytes());
+            update = self.caller.read_on(move |index| update.add_page(index)).await?;
+        }
     }
 
     fn within_limit(&self, status: Status) -> Result<Status, RpcError> {
-        let is_within = status.count <= self.caller.server.limits.history;
+        let is_within = status.count <= self.caller.history_limit();
         is_within.then_some(status).ok_or_else(|| self.caller.explain(ReadError::TooLong))
     }
 }

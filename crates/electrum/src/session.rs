@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::clients::{Charge, Client};
 use crate::freshness::Tip;
-use crate::index::{Index, ReadError, ScriptHash, ScriptKey, Status};
+use crate::index::{Index, ReadError, ScriptHash, ScriptKey, Status, UNLIMITED};
 use crate::lanes::Lane;
 use crate::old_blocks::Shown;
 use crate::parents::RefusedParents;
@@ -109,6 +109,19 @@ impl Caller {
             outcome = self.in_lane(Lane::LongRead, move |index| read(index, limit)).await;
         }
         outcome.map_err(|error| self.explain(error))
+    }
+
+    /// Goes on with a long read, once others have had their turns.
+    pub async fn read_on<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&Index) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        self.in_lane(Lane::LongRead, read).await.map_err(|error| self.explain(error))
+    }
+
+    /// The most transactions that the operator allows a history.
+    pub fn history_limit(&self) -> usize {
+        self.server.limits.history.unwrap_or(UNLIMITED)
     }
 
     /// Runs `work` when its turn comes, without holding up other sockets.

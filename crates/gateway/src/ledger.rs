@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::call::{Call, Outcome};
-use crate::members::{Group, was_unsent};
+use crate::members::Group;
 use crate::view::View;
 
 /// The errors that depend on the call alone, so that any member's is the group's.
@@ -91,7 +91,7 @@ impl Account {
     }
 
     pub fn note_failure(&mut self, member: usize, error: &CallError) {
-        self.is_in_doubt |= !was_unsent(error);
+        self.is_in_doubt |= !error.was_unsent();
         self.words.insert(member, json!({"error": {"message": error.to_string()}}));
     }
 

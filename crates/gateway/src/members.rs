@@ -247,12 +247,3 @@ impl Lane {
         }
     }
 }
-
-/// Whether a request that has failed in this way is sure to have had no effect.
-pub fn was_unsent(error: &CallError) -> bool {
-    match error {
-        // A proxy answers 502, 503 or 504 for a request that it may have passed on.
-        CallError::Http(status, _) => !status.is_server_error(),
-        _ => matches!(error, CallError::NotConnected(_) | CallError::Tls(_)),
-    }
-}

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::call::{Call, Outcome, has_code, raw};
-use crate::members::{Answers, Group, was_unsent};
+use crate::members::{Answers, Group};
 use crate::view::View;
 
 /// Between two tries at a member that cannot answer yet.
@@ -140,7 +140,7 @@ pub async fn build(group: &Group, call: &Call) -> Outcome {
         }
         match ask(group, member, None, std::slice::from_ref(call)).await {
             Ok(Some(mut answers)) => outcome = answers.outcomes.remove(0),
-            Err(error) if was_unsent(&error) => continue,
+            Err(error) if error.was_unsent() => continue,
             _ => return Err(Code::Database.because("The block may have been made")),
         }
         if !has_code(&outcome, Code::Misc) {

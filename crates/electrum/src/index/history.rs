@@ -1,18 +1,22 @@
-//! A script's history, and the digest of it that subscribers get.
+//! A script's history. Anyone can make one as long as they like, so it is read in pages.
 
-use std::collections::HashSet;
-
-use std::io::Write;
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
 
 use bitcoin::Txid;
-use bitcoin::hashes::{Hash, sha256};
+use bitcoin::hashes::Hash;
 use parking_lot::RwLockReadGuard;
 use serde::Serialize;
-use sha2::{Digest, Sha256};
 
 use super::chain::{Chain, Serial};
 use super::key::ScriptKey;
+use super::store::Positions;
 use super::{Index, ReadError, View};
+
+/// The limit of a read that has none.
+pub const UNLIMITED: usize = usize::MAX;
+/// A page is about 3 MB of a reply.
+const PAGE_ITEMS: usize = 32_768;
 
 /// One transaction of a history, as the protocol shows it.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -25,30 +29,42 @@ pub struct Item {
     pub fee: Option<u64>,
 }
 
+/// What is yet to be read of a history. All its pages are of one moment, since the rows of a block never change.
+pub struct History {
+    chain: Arc<Chain>,
+    script: ScriptKey,
+    /// What has confirmed, if the view had it.
+    at_hand: VecDeque<Item>,
+    /// Otherwise the next blocks that have the script, with their heights, and how much of the first has been read.
+    blocks: VecDeque<(Serial, u32, Positions)>,
+    read_of_first: usize,
+    /// The first block that has not been looked in.
+    unlisted: Option<Serial>,
+    pooled: VecDeque<Item>,
+}
+
 impl Index {
     /// The history of `script`, unless it has over `limit` transactions.
-    pub fn history(&self, script: ScriptKey, limit: usize) -> Result<Vec<Item>, ReadError> {
-        let [mut confirmed, pooled] = self.history_after(self.view(), None, script, limit)?;
-        confirmed.extend(pooled);
-        Ok(confirmed)
+    pub fn history(&self, script: ScriptKey, limit: usize) -> Result<History, ReadError> {
+        self.history_after(self.view(), None, script, limit)
     }
 
     /// Only what is in the pool.
-    pub fn pooled(&self, script: ScriptKey, limit: usize) -> Result<Vec<Item>, ReadError> {
+    pub fn pooled(&self, script: ScriptKey, limit: usize) -> Result<History, ReadError> {
         let view = self.view();
         let tip = view.chain.tip();
-        self.history_after(view, tip, script, limit).map(|[_, pooled]| pooled)
+        self.history_after(view, tip, script, limit)
     }
 
     /// What has confirmed since `base`, which is in the view's chain, and what is pooled.
     /// It lets go of the view before it turns to the disk.
-    fn history_after(
+    pub(super) fn history_after(
         &self,
         view: RwLockReadGuard<View>,
         base: Option<Serial>,
         script: ScriptKey,
         limit: usize,
-    ) -> Result<[Vec<Item>; 2], ReadError> {
+    ) -> Result<History, ReadError> {
         let mut pooled = at_most(limit, view.pool.of_script(script), |tx| Item {
             tx_hash: tx.txid,
             height: -i64::from(view.pool.has_parent_of(tx)),
@@ -61,45 +77,92 @@ impl Index {
             at_most(room, batch.of_script(script), item)
         });
         drop(view);
-        let confirmed = at_hand.unwrap_or_else(|| self.stored_after(&chain, base, script, room))?;
-        // A saved transaction from outside the pool can be listed until the node has read its block.
-        if !pooled.is_empty() {
-            let txids: HashSet<_> = confirmed.iter().map(|item| item.tx_hash).collect();
-            pooled.retain(|item| !txids.contains(&item.tx_hash));
-        }
         // The order that version 1.6 fixes: that of the txids as they are written.
         pooled.sort_unstable_by(|a, b| {
             let [left, right] = [a, b].map(|item| item.tx_hash.as_byte_array().iter().rev());
             b.height.cmp(&a.height).then_with(|| left.cmp(right))
         });
-        Ok([confirmed, pooled])
+        let mut history = History {
+            unlisted: (at_hand.is_none() && chain.tip() != base)
+                .then(|| base.map_or(0, |base| base + 1)),
+            at_hand: at_hand.transpose()?.unwrap_or_default().into(),
+            chain,
+            script,
+            blocks: VecDeque::new(),
+            read_of_first: 0,
+            pooled: pooled.into(),
+        };
+        // All are counted before any txid is read, so that a refusal is cheap.
+        if limit != UNLIMITED && history.list_blocks(self, room)? > room {
+            return Err(ReadError::TooLong);
+        }
+        Ok(history)
+    }
+}
+
+impl History {
+    pub fn is_over(&self) -> bool {
+        self.unlisted.is_none()
+            && self.blocks.is_empty()
+            && self.at_hand.is_empty()
+            && self.pooled.is_empty()
     }
 
-    fn stored_after(
-        &self,
-        chain: &Chain,
-        base: Option<Serial>,
-        script: ScriptKey,
-        limit: usize,
-    ) -> Result<Vec<Item>, ReadError> {
-        let Some(tip) = chain.tip().filter(|tip| Some(*tip) != base) else { return Ok(Vec::new()) };
-        // All are counted before any txid is read, so that a refusal is cheap.
-        let (mut blocks, mut count) = (Vec::new(), 0);
-        for row in self.store.positions(script, base.map_or(0, |base| base + 1)..=tip) {
-            let (serial, positions) = row?;
-            let Some(height) = chain.height_of(serial) else { continue };
-            count += positions.iter().len();
-            if count > limit {
-                return Err(ReadError::TooLong);
+    /// About the memory that it takes.
+    pub fn held_bytes(&self) -> usize {
+        size_of::<Item>()
+            * (self.at_hand.capacity() + self.blocks.capacity() + self.pooled.capacity())
+    }
+
+    pub fn next_page(&mut self, index: &Index) -> Result<Vec<Item>, ReadError> {
+        let mut page = Vec::from_iter(self.at_hand.drain(..self.at_hand.len().min(PAGE_ITEMS)));
+        while let room @ 1.. = PAGE_ITEMS - page.len() {
+            if self.blocks.is_empty() {
+                self.list_blocks(index, PAGE_ITEMS)?;
             }
-            blocks.push((serial, height, positions));
+            let Some((serial, height, positions)) = self.blocks.front() else { break };
+            let txids =
+                index.store.txids(*serial, positions.iter().skip(self.read_of_first).take(room))?;
+            self.read_of_first += txids.len();
+            page.extend(txids.into_iter().map(|txid| Item::confirmed(txid, *height)));
+            if self.read_of_first == positions.iter().len() {
+                self.blocks.pop_front();
+                self.read_of_first = 0;
+            }
         }
-        let mut items = Vec::with_capacity(count);
-        for (serial, height, positions) in blocks {
-            let txids = self.store.txids(serial, positions.iter())?;
-            items.extend(txids.into_iter().map(|txid| Item::confirmed(txid, height)));
+        // A saved transaction from outside the pool can be listed until the node has read its block.
+        if !self.pooled.is_empty() && !page.is_empty() {
+            let txids: HashSet<_> = page.iter().map(|item| item.tx_hash).collect();
+            self.pooled.retain(|item| !txids.contains(&item.tx_hash));
+        }
+        page.extend(self.pooled.drain(..self.pooled.len().min(PAGE_ITEMS - page.len())));
+        Ok(page)
+    }
+
+    /// All its pages.
+    pub fn whole(mut self, index: &Index) -> Result<Vec<Item>, ReadError> {
+        let mut items = Vec::new();
+        while !self.is_over() {
+            items.extend(self.next_page(index)?);
         }
         Ok(items)
+    }
+
+    /// Lists more blocks until they have over `enough` transactions, and returns how many they have.
+    fn list_blocks(&mut self, index: &Index, enough: usize) -> Result<usize, ReadError> {
+        let Some((first, tip)) = self.unlisted.take().zip(self.chain.tip()) else { return Ok(0) };
+        let mut count = 0;
+        for row in index.store.positions(self.script, first..=tip) {
+            let (serial, positions) = row?;
+            let Some(height) = self.chain.height_of(serial) else { continue };
+            count += positions.iter().len();
+            self.blocks.push_back((serial, height, positions));
+            if count > enough {
+                self.unlisted = (serial < tip).then_some(serial + 1);
+                break;
+            }
+        }
+        Ok(count)
     }
 }
 
@@ -114,76 +177,6 @@ fn at_most<T>(
     txs: impl Iterator<Item = T>,
     show: impl Fn(T) -> Item,
 ) -> Result<Vec<Item>, ReadError> {
-    let txs = Vec::from_iter(txs.take(limit + 1));
+    let txs = Vec::from_iter(txs.take(limit.saturating_add(1)));
     (txs.len() <= limit).then(|| txs.into_iter().map(show).collect()).ok_or(ReadError::TooLong)
-}
-
-/// The digest of a script's history. It keeps its place in the chain, so that a change costs only what is new.
-#[derive(Clone, Default)]
-pub struct Status {
-    /// `None` for an empty history.
-    pub digest: Option<sha256::Hash>,
-    /// How many transactions that covers.
-    pub count: usize,
-    confirmed: Sha256,
-    confirmed_count: usize,
-    tip: Option<Serial>,
-}
-
-impl Status {
-    /// The status now, unless that takes reading over `limit` transactions.
-    pub fn updated(
-        &self,
-        index: &Index,
-        script: ScriptKey,
-        limit: usize,
-    ) -> Result<Self, ReadError> {
-        let view = index.view();
-        let base = self.tip.filter(|tip| view.chain.height_of(*tip).is_some());
-        self.after(base, index, view, script, limit)
-    }
-
-    /// The same, if that needs neither the disk nor a wait for the view. Nothing of the script has
-    /// confirmed between this status and the block `quiet_until`.
-    pub fn updated_at_once(
-        &self,
-        index: &Index,
-        script: ScriptKey,
-        quiet_until: Option<Serial>,
-        limit: usize,
-    ) -> Option<Self> {
-        let view = index.view.try_read().filter(|view| view.pool.listed(script) <= limit)?;
-        let base = self.tip.max(quiet_until);
-        let is_active =
-            [self.tip?, base?].iter().all(|serial| view.chain.height_of(*serial).is_some());
-        let is_at_hand = base == view.chain.tip()
-            || view.newest.as_ref().is_some_and(|batch| batch.base == base);
-        (is_active && is_at_hand).then(|| self.after(base, index, view, script, limit).ok())?
-    }
-
-    /// Adds what has come since `base`, or with none, starts again.
-    fn after(
-        &self,
-        base: Option<Serial>,
-        index: &Index,
-        view: RwLockReadGuard<View>,
-        script: ScriptKey,
-        limit: usize,
-    ) -> Result<Self, ReadError> {
-        let tip = view.chain.tip();
-        let [confirmed, pooled] = index.history_after(view, base, script, limit)?;
-        let mut status = if base.is_some() { self.clone() } else { Self::default() };
-        absorb(&mut status.confirmed, &confirmed);
-        status.confirmed_count += confirmed.len();
-        let (mut whole, count) = (status.confirmed.clone(), status.confirmed_count + pooled.len());
-        absorb(&mut whole, &pooled);
-        let digest = (count > 0).then(|| sha256::Hash::from_byte_array(whole.finalize().into()));
-        Ok(Self { digest, count, tip, ..status })
-    }
-}
-
-fn absorb(hasher: &mut Sha256, items: &[Item]) {
-    for Item { tx_hash, height, .. } in items {
-        write!(hasher, "{tx_hash}:{height}:").expect("a hasher takes anything");
-    }
 }

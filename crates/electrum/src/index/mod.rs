@@ -9,6 +9,7 @@ mod history;
 mod key;
 mod merkle;
 mod pool;
+mod status;
 mod store;
 
 use std::sync::Arc;
@@ -19,10 +20,11 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 pub use batch::Batch;
 pub use chain::{Chain, Serial};
-pub use history::{Item, Status};
+pub use history::{History, Item, UNLIMITED};
 pub use key::{Salt, ScriptHash, ScriptKey};
 pub use merkle::root as merkle_root;
 pub use pool::{Pool, Pooled};
+pub use status::Status;
 pub use store::{Store, StoreError};
 
 pub struct Index {

@@ -53,11 +53,22 @@ pub enum StoreError {
 
 impl From<fjall::Error> for StoreError {
     fn from(error: fjall::Error) -> Self {
-        use io::ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof};
+        use io::ErrorKind as Kind;
+        let is_damage = |error: &io::Error| {
+            matches!(
+                error.kind(),
+                Kind::AlreadyExists
+                    | Kind::InvalidData
+                    | Kind::InvalidInput
+                    | Kind::IsADirectory
+                    | Kind::NotADirectory
+                    | Kind::NotFound
+                    | Kind::UnexpectedEof
+            )
+        };
         match error {
             fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error))
-                if ![AlreadyExists, InvalidData, InvalidInput, NotFound, UnexpectedEof]
-                    .contains(&error.kind()) =>
+                if !is_damage(&error) =>
             {
                 Self::Io(error)
             }
@@ -97,7 +108,7 @@ impl Store {
                 Err(error) => bail!(error),
                 Ok(store) => return Ok(store),
             }
-            fs::remove_dir_all(&path)?;
+            if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }?;
         }
         drop(open_database(&path)?);
         let mut salt = [0; 16];
@@ -269,10 +280,19 @@ impl Positions {
 }
 
 /// A keyspace's `current` names its list of tables, with a checksum that fjall writes and never reads. A damaged
-/// count in that list would make it abort for lack of memory.
+/// count in that list would make it abort for lack of memory. It passes over a stray file beside the keyspaces, but
+/// panics at a stray directory there or among the tables.
 fn has_sound_versions(path: &Path) -> io::Result<bool> {
     for keyspace in fs::read_dir(path.join("keyspaces"))? {
         let keyspace = keyspace?.path();
+        if keyspace.is_file() {
+            continue;
+        }
+        for table in fs::read_dir(keyspace.join("tables"))? {
+            if table?.path().is_dir() {
+                return Ok(false);
+            }
+        }
         let current = fs::read(keyspace.join("current"))?;
         let Some((id, checksum)) = current.split_first_chunk() else { return Ok(false) };
         let version = fs::read(keyspace.join(format!("v{}", u64::from_le_bytes(*id))))?;

@@ -13,7 +13,7 @@ use ferro_rpc::error::{Code, RpcError};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::call::{Call, Outcome, json};
@@ -59,6 +59,8 @@ struct Submission {
     ancestors: Vec<Tx>,
     is_verbose: bool,
     is_accepted: bool,
+    /// Whether some try may have been saved, although no answer said so.
+    is_in_doubt: bool,
     outcome: Option<Outcome>,
 }
 
@@ -109,8 +111,7 @@ async fn submit(caller: &Caller, mut run: Vec<&mut Submission>, deadline: Instan
         let is_judged = |result: &&Result<_, _>| !result.as_ref().is_err_and(has_no_verdict);
         let judged = results.iter().take_while(is_judged).count();
         for (submission, result) in run.iter_mut().zip(results) {
-            submission.outcome =
-                Some(result.map_err(node_error).and_then(|it| submission.read(it)));
+            submission.note(result);
             if submission.is_accepted {
                 *caller.last_broadcast.lock() = Some(Instant::now());
             }
@@ -133,9 +134,20 @@ fn has_no_verdict(error: &CallError) -> bool {
     error.node_is_down() && data.is_none_or(|data| data.get("refusal").is_none())
 }
 
+fn may_have_saved(error: &CallError) -> bool {
+    match error {
+        CallError::Rpc(error) => error.data.as_ref().is_some_and(|data| data["in_doubt"] == true),
+        error => !error.was_unsent(),
+    }
+}
+
 fn has_quote(error: &RpcError) -> bool {
-    let data = error.data.as_ref().and_then(|data| serde_json::from_str::<Value>(data.get()).ok());
-    data.is_some_and(|data| data.get("refusal").unwrap_or(&data).get("shortfall_sat").is_some())
+    let data = Value::Object(data_of(error));
+    data.get("refusal").unwrap_or(&data).get("shortfall_sat").is_some()
+}
+
+fn data_of(error: &RpcError) -> Map<String, Value> {
+    error.data.as_ref().and_then(|data| serde_json::from_str(data.get()).ok()).unwrap_or_default()
 }
 
 impl Submission {
@@ -144,7 +156,7 @@ impl Submission {
             true => ("submitpackage", "raw_txs", call.optional(1, "verbose")?.unwrap_or(false)),
             false => ("sendrawtransaction", "raw_tx", false),
         };
-        let (tx, ancestors, is_accepted, outcome) = Default::default();
+        let (tx, ancestors, is_accepted, is_in_doubt, outcome) = Default::default();
         Ok(Self {
             method,
             raw: call.required(0, name)?,
@@ -152,6 +164,7 @@ impl Submission {
             ancestors,
             is_verbose,
             is_accepted,
+            is_in_doubt,
             outcome,
         })
     }
@@ -190,6 +203,20 @@ impl Submission {
             }
             _ => {}
         }
+    }
+
+    /// Takes the result of one try. Without `in_doubt`, error -28 says that nothing was saved.
+    fn note(&mut self, result: Result<Box<RawValue>, CallError>) {
+        self.is_in_doubt |= result.as_ref().is_err_and(may_have_saved);
+        let outcome = result.map_err(node_error).and_then(|it| self.read(it));
+        self.outcome = Some(outcome.map_err(|error| {
+            if !self.is_in_doubt {
+                return error;
+            }
+            let mut data = data_of(&error);
+            data.insert("in_doubt".to_owned(), true.into());
+            error.with_data(&data)
+        }));
     }
 
     /// What the client is told of the node's `result`.

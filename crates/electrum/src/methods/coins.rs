@@ -14,16 +14,18 @@ use tokio::time::Instant;
 
 use super::call::{Call, Outcome, json};
 use super::scripts::script_of;
-use crate::index::{Item, ScriptHash};
+use crate::index::{Index, Item, ReadError, ScriptHash};
 use crate::lanes::Lane;
 use crate::session::{Caller, SHORT_READ_ITEMS, node_error};
 
 /// So many are fetched in one request, of at most 13 MB. A history of more takes the lane of long fetches.
 const TXS_AT_ONCE: usize = 16;
-/// Stops a history of huge transactions from keeping the node busy. Ordinary ones at the limit take 40 MB.
+/// Stops a history of huge transactions from keeping the node busy. 100,000 ordinary ones take 40 MB.
 const MAX_HISTORY_BYTES: usize = 128 << 20;
 /// Keeps the reply to about 20 MB.
 const MAX_OUTPUTS: usize = 200_000;
+/// Each transaction of a history makes or spends one of those.
+const MAX_TXS: usize = 2 * MAX_OUTPUTS;
 /// How often to start again, if a transaction leaves the pool before it is fetched.
 const TRIES: usize = 3;
 
@@ -73,9 +75,14 @@ pub async fn balance(caller: &Caller, call: &Call) -> Outcome {
 }
 
 async fn ledger(caller: &Caller, call: &Call) -> Result<Ledger, RpcError> {
-    let ((script, key), limit) = (script_of(caller, call)?, caller.server.limits.history);
+    let (script, key) = script_of(caller, call)?;
+    let read = move |index: &Index, limit| match index.history(key, limit) {
+        Err(ReadError::TooLong) if limit == MAX_TXS => Ok(None),
+        history => history?.whole(index).map(Some),
+    };
     for _ in 0..TRIES {
-        let history = caller.read(limit, move |index, limit| index.history(key, limit)).await?;
+        let history = caller.read(caller.history_limit().min(MAX_TXS), read).await?;
+        let history = history.ok_or_else(too_large)?;
         caller.note_history(&history);
         match caller.server.old_blocks.patiently(|| fetch(caller, script, &history)).await {
             Err(error) if error.code == Code::NotFound => {
@@ -85,6 +92,11 @@ async fn ledger(caller: &Caller, call: &Call) -> Result<Ledger, RpcError> {
         }
     }
     Err(Code::NotReady.because("The script's history keeps changing; try again"))
+}
+
+fn too_large() -> RpcError {
+    let limits = serde_json::json!({"bytes": MAX_HISTORY_BYTES, "outputs": MAX_OUTPUTS});
+    Code::Misc.because(ReadError::TooLong.to_string()).with_data(&limits)
 }
 
 async fn fetch(caller: &Caller, script: ScriptHash, history: &[Item]) -> Result<Ledger, RpcError> {
@@ -125,8 +137,7 @@ impl Ledger {
         self.spends.extend(tx.outpoints().map(|spent| (spent, height > 0)));
         self.bytes += tx.bytes().len();
         if self.bytes > MAX_HISTORY_BYTES || self.coins.len() > MAX_OUTPUTS {
-            let limits = serde_json::json!({"bytes": MAX_HISTORY_BYTES, "outputs": MAX_OUTPUTS});
-            return Err(Code::Misc.because("history too large").with_data(&limits));
+            return Err(too_large());
         }
         Ok(())
     }

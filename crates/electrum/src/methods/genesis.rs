@@ -11,25 +11,21 @@ use bitcoin::transaction::Version;
 use bitcoin::{Amount, Transaction, TxIn, TxOut};
 use ferro_chain::Coin;
 
-use super::call::{Outcome, json};
 use crate::lanes::Lane;
+use crate::output::Part;
 use crate::session::Caller;
 
 /// About as many as fit in the 4 MB to which decoders limit a transaction.
 const COINS: usize = 128_000;
 
-static HEX: LazyLock<Outcome> = LazyLock::new(|| {
+static JSON: LazyLock<String> = LazyLock::new(|| {
     let Coin { value_sat, script, .. } = Coin::genesis();
     let coin = TxOut { value: Amount::from_sat(value_sat), script_pubkey: script.to_vec().into() };
     let (input, output) = (vec![TxIn::default()], vec![coin; COINS]);
-    json(serialize_hex(&Transaction {
-        version: Version::ONE,
-        lock_time: LockTime::ZERO,
-        input,
-        output,
-    }))
+    let tx = Transaction { version: Version::ONE, lock_time: LockTime::ZERO, input, output };
+    format!("\"{}\"", serialize_hex(&tx))
 });
 
-pub async fn stand_in(caller: &Caller) -> Outcome {
-    caller.in_lane(Lane::LongRead, |_| HEX.clone()).await
+pub async fn stand_in(caller: &Caller) -> Part {
+    Part::Shared(caller.in_lane(Lane::LongRead, |_| JSON.as_str()).await)
 }

@@ -10,15 +10,27 @@ mod scripts;
 mod server;
 mod transactions;
 
-use ferro_rpc::error::Code;
+use ferro_rpc::error::{Code, RpcError};
 
 pub use self::broadcast::{await_index, broadcast};
 use self::call::json;
 pub use self::call::{Call, Outcome};
+use crate::index::Index;
+use crate::output::Part;
 use crate::session::Session;
 
 /// Answers any call but a [`broadcast()`].
-pub async fn answer(session: &mut Session<'_>, call: &Call) -> Outcome {
+pub async fn answer(session: &mut Session<'_>, call: &Call) -> Result<Part, RpcError> {
+    let caller = session.caller;
+    match call.method.as_str() {
+        "blockchain.scripthash.get_history" => scripts::history(caller, call, Index::history).await,
+        "blockchain.scripthash.get_mempool" => scripts::history(caller, call, Index::pooled).await,
+        "blockchain.transaction.get" => transactions::get(caller, call).await,
+        _ => answer_in_one_piece(session, call).await.map(Part::from),
+    }
+}
+
+async fn answer_in_one_piece(session: &mut Session<'_>, call: &Call) -> Outcome {
     let caller = session.caller;
     match call.method.as_str() {
         "blockchain.block.header" => headers::header(caller, call).await,
@@ -26,13 +38,10 @@ pub async fn answer(session: &mut Session<'_>, call: &Call) -> Outcome {
         "blockchain.headers.subscribe" => {
             headers::subscribe(session).await.inspect(|_| session.is_tip_in_reply = true)
         }
-        "blockchain.scripthash.get_history" => scripts::history(caller, call).await,
-        "blockchain.scripthash.get_mempool" => scripts::pooled(caller, call).await,
         "blockchain.scripthash.subscribe" => scripts::subscribe(session, call).await,
         "blockchain.scripthash.unsubscribe" => scripts::unsubscribe(session, call),
         "blockchain.scripthash.get_balance" => coins::balance(caller, call).await,
         "blockchain.scripthash.listunspent" => coins::unspent(caller, call).await,
-        "blockchain.transaction.get" => transactions::get(caller, call).await,
         "blockchain.transaction.get_merkle" => transactions::merkle(caller, call).await,
         "blockchain.transaction.id_from_pos" => transactions::id_from_pos(caller, call).await,
         "blockchain.estimatefee" => fees::estimate(caller, call).await,

@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use ferro_rpc::error::{Code, RpcError};
 
 use super::call::{Call, Outcome, json};
-use crate::index::{Index, ScriptHash, ScriptKey};
+use crate::index::{History, Index, ReadError, ScriptHash, ScriptKey};
 use crate::lanes::Lane;
+use crate::output::{Page, Part};
 use crate::session::{Caller, Followed, Session};
 
 /// About what a subscription takes, in the session and in the server's table.
@@ -18,17 +19,15 @@ pub fn script_of(caller: &Caller, call: &Call) -> Result<(ScriptHash, ScriptKey)
     Ok((script, caller.server.index.store.salt.key(script)))
 }
 
-pub async fn history(caller: &Caller, call: &Call) -> Outcome {
-    let ((_, key), limit) = (script_of(caller, call)?, caller.server.limits.history);
-    let read = move |index: &Index, limit| index.history(key, limit).map(|all| (json(&all), all));
-    let (reply, history) = caller.read(limit, read).await?;
-    caller.note_history(&history);
-    reply
-}
-
-pub async fn pooled(caller: &Caller, call: &Call) -> Outcome {
-    let ((_, key), limit) = (script_of(caller, call)?, caller.server.limits.history);
-    caller.read(limit, move |index, limit| index.pooled(key, limit).map(json)).await?
+/// The whole history or its pooled part, as `open` gives it.
+pub async fn history(
+    caller: &Caller,
+    call: &Call,
+    open: fn(&Index, ScriptKey, usize) -> Result<History, ReadError>,
+) -> Result<Part, RpcError> {
+    let (_, key) = script_of(caller, call)?;
+    let read = move |index: &Index, limit| Page::read(index, open(index, key, limit)?);
+    Ok(caller.read(caller.history_limit(), read).await?.show(caller))
 }
 
 pub async fn subscribe(session: &mut Session<'_>, call: &Call) -> Outcome {

@@ -3,19 +3,20 @@
 use bitcoin::hashes::Hash;
 use bitcoin::{TxMerkleNode, Txid};
 use ferro_chain::GENESIS_TXID;
-use ferro_rpc::error::Code;
+use ferro_rpc::error::{Code, RpcError};
 use serde_json::json;
 
 use super::call::{Call, Outcome, json};
 use super::genesis;
 use crate::index::{Index, ReadError, Serial};
+use crate::output::Part;
 use crate::session::Caller;
 
-pub async fn get(caller: &Caller, call: &Call) -> Outcome {
+pub async fn get(caller: &Caller, call: &Call) -> Result<Part, RpcError> {
     let txid: Txid = call.required(0, "tx_hash")?;
     let is_verbose = call.optional(1, "verbose")?.unwrap_or(false);
     if txid == *GENESIS_TXID && !is_verbose {
-        return genesis::stand_in(caller).await;
+        return Ok(genesis::stand_in(caller).await);
     }
     let params = (txid, u8::from(is_verbose), caller.block_of(txid).await);
     let fetch = || caller.fetch("getrawtransaction", params);
@@ -24,7 +25,7 @@ pub async fn get(caller: &Caller, call: &Call) -> Outcome {
         // A node that is cut off cannot say that there is no such transaction.
         caller.fresh_tip().await?;
     }
-    found
+    found.map(Part::from)
 }
 
 pub async fn merkle(caller: &Caller, call: &Call) -> Outcome {

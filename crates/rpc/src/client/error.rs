@@ -62,6 +62,15 @@ pub enum CallError {
 }
 
 impl CallError {
+    /// Whether a request that has failed in this way is sure to have had no effect.
+    pub fn was_unsent(&self) -> bool {
+        match self {
+            // A proxy answers 502, 503 or 504 for a request that it may have passed on.
+            Self::Http(status, _) => !status.is_server_error(),
+            _ => matches!(self, Self::NotConnected(_) | Self::Tls(_)),
+        }
+    }
+
     /// Whether the node is dead or still starting, as opposed to slow or wrong.
     pub fn node_is_down(&self) -> bool {
         matches!(

@@ -1,7 +1,9 @@
 //! `ferro electrum`, in front of real nodes.
 
+mod faults;
 mod genesis;
 mod limits;
+mod long_replies;
 mod model;
 mod protocol;
 
@@ -49,8 +51,11 @@ pub struct Server {
 impl Server {
     /// Its settings are in a file, which ends with `more`.
     pub fn start(node: &Node, more: &str) -> Self {
+        Self::start_at(&node.entry.rpc, &node.entry.auth, more)
+    }
+
+    fn start_at(url: &str, auth: &str, more: &str) -> Self {
         let (address, dir) = (free_address(), TempDir::new().unwrap());
-        let (url, auth) = (&node.entry.rpc, &node.entry.auth);
         let settings =
             format!("url = '{url}'\nauth = '{auth}'\nlisten = '{address}'\ndir = 'index'\n{more}");
         fs::write(dir.path().join("electrum.toml"), settings).unwrap();
