@@ -27,4 +27,4 @@ A carrier [reads each confirmed transaction](../crates/delivery/src/carrier.rs) 
 
 ## What is left
 
-A carrier that has pruned the block drops the parcel, and so does one of 5c6418f6. So does one on whose chain the parcel has a conflict. Only the courier helps then.
+A carrier that has pruned the block drops the parcel, and so does one of 5c6418f6. So does one on whose chain the parcel has a conflict. The courier helps then, and a builder [reads a ruled-out block](bugs/old-carrier-strands-resent-payments.md) for itself.

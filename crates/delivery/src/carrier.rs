@@ -10,9 +10,9 @@ use std::time::Duration;
 use ferro_chain::{DiskAllowance, Tx};
 use ferro_pool::Pool;
 use ferro_relay::intake::{Arrival, Cargo, Origin, Outcome, Verdict, receiving_ops};
-use ferro_relay::{Budget, Generations, Outbox};
+use ferro_relay::{Budget, Generations, Outbox, childless, connected_parts};
 use ferro_wire::carry::{Body, MAX_HOPS, Request};
-use ferro_wire::courier::BuilderSet;
+use ferro_wire::courier::{BuilderSet, MAX_NAMES};
 use ferro_wire::{LinkId, Moment};
 
 use crate::contents::{MAX_REQUEST_BYTES, request_bytes};
@@ -58,12 +58,19 @@ pub(crate) struct Carrier {
     copied: Budget,
     junk: Budget,
     /// The requests whose parcels the intake has, by token. Its queue bounds them.
-    judging: BTreeMap<u64, Request>,
+    judging: BTreeMap<u64, Judging>,
     tokens: u64,
     routed: Generations<Name, Moment, 4_096>,
     searches: Searches,
     pub carried: u64,
     pub dropped: u64,
+}
+
+/// A request whose parcel is judged in connected parts, as a builder will judge it.
+struct Judging {
+    request: Request,
+    parts_left: usize,
+    paid_sat: u64,
 }
 
 /// Where a request can go from here.
@@ -113,12 +120,22 @@ impl Carrier {
         let ops = match &request.body {
             Body::Questions(questions) => 10 * questions.len() as u64,
             Body::Parcel(_, txs) if is_pooled(txs, cx.pool) => receiving_ops(txs),
+            // No builder would read it.
+            Body::Parcel(_, txs) if txs.len() > MAX_NAMES && childless(txs).len() > MAX_NAMES => {
+                cx.intake.charge(origin, REQUEST_OPS + receiving_ops(txs), cx.now, cx.outbox);
+                return None;
+            }
             Body::Parcel(_, txs) => {
                 self.tokens += 1;
-                let (token, target, priority) = (self.tokens, txs[0].txid(), priority_of(&request));
-                let arrival = Arrival { origin, token, txs: txs[..].into(), target, priority };
-                cx.intake.submit_to_carry(arrival, cx.pool);
-                self.judging.insert(self.tokens, request);
+                let (token, priority) = (self.tokens, priority_of(&request));
+                let parts = connected_parts(txs);
+                let judging = Judging { request, parts_left: parts.len(), paid_sat: 0 };
+                self.judging.insert(token, judging);
+                for part in parts {
+                    let (target, txs) = (part[0].txid(), part.into());
+                    let arrival = Arrival { origin, token, txs, target, priority };
+                    cx.intake.submit_to_carry(arrival, cx.pool);
+                }
                 return None;
             }
         };
@@ -126,21 +143,28 @@ impl Carrier {
         Some((request, 0))
     }
 
-    /// Returns the request with those of its transactions that no builder could blame us for, if it is valid, and
-    /// what it has added to the pool's fees.
+    /// After the last verdict on a request, returns it with those of its transactions that no builder could blame
+    /// us for, and what it has added to the pool's fees.
     pub fn handle_verdict(
         &mut self,
         verdict: &Verdict,
         cx: &mut Context<'_>,
     ) -> Option<(Request, u64)> {
-        let mut request = self.judging.remove(&verdict.token?)?;
-        let paid_sat = match &verdict.outcome {
-            Outcome::Accepted(accepted) => accepted.fee_gain_sat(),
-            _ if verdict.is_proven => 0,
-            _ => return None,
-        };
-        cx.outbox.credit(verdict.origin.link()?, paid_sat);
+        let token = verdict.token?;
+        let Judging { mut request, parts_left, mut paid_sat } = self.judging.remove(&token)?;
         let Body::Parcel(_, txs) = &mut request.body else { return None };
+        match &verdict.outcome {
+            Outcome::Accepted(accepted) => paid_sat += accepted.fee_gain_sat(),
+            _ if verdict.is_proven => {}
+            _ => *txs = txs.iter().filter(|tx| !verdict.txs.contains(tx)).cloned().collect(),
+        }
+        if parts_left > 1 {
+            self.judging.insert(token, Judging { request, parts_left: parts_left - 1, paid_sat });
+            return None;
+        } else if txs.is_empty() {
+            return None;
+        }
+        cx.outbox.credit(verdict.origin.link()?, paid_sat);
         *txs = blameless(txs, verdict.origin, cx);
         (!txs.is_empty()).then_some((request, paid_sat))
     }
@@ -223,7 +247,7 @@ impl Carrier {
     ) {
         let mut links = match &request.body {
             _ if !ways.builders.is_empty() => Vec::new(),
-            Body::Parcel(_, txs) if is_pooled(txs, cx.pool) => {
+            Body::Parcel(_, txs) if is_pooled_but_for_joints(txs, cx.pool) => {
                 ways.neighbours.for_search(true, cx.now)
             }
             _ => ways.neighbours.next_hops(cx.routes, from, 0).to_vec(),
@@ -303,6 +327,15 @@ pub(crate) fn origin_of(link: LinkId, request: &Request) -> Origin {
 pub(crate) fn priority_of(request: &Request) -> u32 {
     let Body::Parcel(id, _) = request.body else { return 0 };
     u32::from(request.rank) << 24 | id.priority.0.min((1 << 24) - 2)
+}
+
+/// Whether the pool has a parcel's very transactions, apart from confirmed ones that those spend.
+fn is_pooled_but_for_joints(txs: &[Tx], pool: &Pool) -> bool {
+    let childless = childless(txs);
+    txs.iter().all(|tx| match pool.twin_of(tx) {
+        Some(twin) => twin == tx,
+        None => !childless.contains(&tx.txid()),
+    })
 }
 
 /// Whether the pool has these very transactions.

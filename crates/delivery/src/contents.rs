@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use ferro_chain::{Input, Tx};
 use ferro_pool::Pool;
+use ferro_relay::childless;
 use ferro_wire::MAX_MESSAGE_BYTES;
-use ferro_wire::carry::Body;
-use ferro_wire::courier::{MAX_PARCEL_TXS, Priority};
+use ferro_wire::carry::{Body, digest_of};
+use ferro_wire::courier::{MAX_NAMES, MAX_PARCEL_TXS, ParcelId, Priority, Question};
 
 /// What a request and its answer cost beyond their contents.
 const REQUEST_COST_BYTES: u64 = 64;
@@ -43,6 +44,11 @@ impl Contents {
         if self.joints.is_empty() { self.txs.clone() } else { self.iter().cloned().collect() }
     }
 
+    /// Whether a signed refusal with this digest is of these bytes. They may have gone without the joints.
+    pub(super) fn has_digest(&self, digest: u64) -> bool {
+        digest == digest_of(&self.txs) || digest == digest_of(&self.whole())
+    }
+
     /// What its worst chunk pays in `pool`, or nothing unless all of it is there.
     pub(super) fn priority_in(&self, pool: &Pool) -> Priority {
         let pays = |tx: &Tx| pool.chunk_feerate(pool.key_of(&tx.txid())?).map(Priority::from);
@@ -76,6 +82,17 @@ impl Contents {
     pub(super) fn iter(&self) -> impl Iterator<Item = &Tx> {
         self.joints.iter().chain(&*self.txs)
     }
+}
+
+/// Asks whether a parcel's transactions are held. If they are too many to name, the childless go first, since whoever
+/// holds those holds all.
+pub(super) fn question_about(id: ParcelId, txs: &[Tx]) -> Question {
+    Question::new(id, txs).unwrap_or_else(|| {
+        let (childless, mut named) = (childless(txs), txs.to_vec());
+        named.sort_by_cached_key(|tx| !childless.contains(&tx.txid()));
+        named.truncate(MAX_NAMES);
+        Question::new(id, &named).expect("no parcel is empty")
+    })
 }
 
 /// What a check of this many transactions weighs in its sender's budget.

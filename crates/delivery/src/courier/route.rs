@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ferro_relay::{FairQueue, Outbox};
 use ferro_wire::Moment;
-use ferro_wire::courier::{Answer, BuilderSet, MAX_QUESTIONS, ParcelId, Question};
+use ferro_wire::courier::{Answer, BuilderSet, MAX_QUESTIONS, ParcelId};
 
 use super::CourierStats;
 use super::dialer::Dialer;
@@ -17,7 +17,7 @@ use super::repeats::{MAX_QUEUED, Repeats};
 use super::uplink::Uplink;
 use super::window::{CHECKS_PER_TEST, FIRST_WINDOW, Window};
 use crate::Contents;
-use crate::contents::LARGE_BYTES;
+use crate::contents::{LARGE_BYTES, question_about};
 use crate::parcel::Parcels;
 use crate::refusals::Prospect;
 
@@ -402,7 +402,7 @@ impl Route {
         })
     }
 
-    /// Asks after the next few parcels, and returns how many. One that cannot be asked after is offered instead.
+    /// Asks after the next few parcels, and returns how many.
     fn check(&mut self, parcels: &Parcels, outbox: &mut Outbox, now: Moment) -> u64 {
         let (mut questions, mut names) = (Vec::new(), 0);
         while questions.len() < MAX_QUESTIONS
@@ -410,10 +410,7 @@ impl Route {
             && let Some((id, ())) = self.to_ask.pop(|_, ()| 1)
         {
             let Some(parcel) = parcels.get(&id) else { continue };
-            let Some(question) = Question::new(id, &parcel.contents.txs) else {
-                self.to_offer.insert(id, Prospect::Unknown);
-                continue;
-            };
+            let question = question_about(id, &parcel.contents.txs);
             names += question.names.len();
             questions.push(question);
         }

@@ -18,7 +18,7 @@ use super::mesh::Mesh;
 use super::signer::{Address, Signer};
 use super::watches::{Watch, Watches};
 use crate::carrier::{REQUEST_OPS, blameless, is_pooled, origin_of, priority_of};
-use crate::contents::{MAX_REQUEST_BYTES, request_bytes};
+use crate::contents::{MAX_REQUEST_BYTES, question_about, request_bytes};
 use crate::context::Context;
 use crate::neighbours::Neighbours;
 
@@ -258,7 +258,7 @@ impl Exchange {
             _ if copies == 0 => return,
             // Its carrier took it for junk. If it is not, its source will ask.
             Body::Parcel(..) if request.rank == 0 => return,
-            Body::Parcel(id, txs) => Question::new(*id, txs).into_iter().collect(),
+            Body::Parcel(id, txs) => [question_about(*id, txs)].into(),
             Body::Questions(questions) => questions.clone(),
         };
         if self.pay(

@@ -2,14 +2,14 @@
 
 use ferro_relay::{Budget, FairQueue};
 use ferro_wire::carry::{Body, Key, MAX_ASKED, RENEWALS_RANK, Request};
-use ferro_wire::courier::{BuilderSet, ParcelId, Question};
+use ferro_wire::courier::{BuilderSet, MAX_NAMES, ParcelId, Question};
 use ferro_wire::{LinkId, Moment};
 use rand::Rng;
 
 use super::Sender;
 use crate::Context;
 use crate::builders::missing;
-use crate::contents::request_bytes;
+use crate::contents::{question_about, request_bytes};
 use crate::parcel::Parcel;
 use crate::refusals::Prospect;
 
@@ -193,13 +193,10 @@ impl Sender {
             && let Some(((doubt, id), wanted)) = self.asking.pop(|_, _| 1)
         {
             let parcel = &self.parcels[&id];
-            if let Some(question) = Question::new(parcel.carried_id(), &parcel.contents.txs) {
-                self.questions.spend(price * question.names.len() as u64, cx.now);
-                let kind = if parcel.is_package { 3 } else { doubt as usize };
-                lots[kind].push((id, wanted, question));
-            } else {
-                self.resend_by_carrier(id, wanted);
-            }
+            let question = question_about(parcel.carried_id(), &parcel.contents.txs);
+            self.questions.spend(price * question.names.len() as u64, cx.now);
+            let kind = if parcel.is_package { 3 } else { doubt as usize };
+            lots[kind].push((id, wanted, question));
         }
         let [mut lost, mut payments, mut renewals, packages] = lots;
         if lost.len() <= FEW_LOST || self.is_slow() {
@@ -236,7 +233,10 @@ impl Sender {
     /// A parcel, for each of these builders.
     pub(super) fn offer(&mut self, id: ParcelId, wanted: BuilderSet) -> Request {
         let (asker, parcel) = (self.enrol(id), &self.parcels[&id]);
-        let body = Body::Parcel(parcel.carried_id(), parcel.contents.txs.clone());
+        // A carrier passes on its own chain's copy of a joint. If that is a twin, no answer is known to be ours.
+        let is_bare = parcel.attempt.as_ref().is_some_and(|attempt| attempt.retries % 3 == 2);
+        let txs = if is_bare { parcel.contents.txs.clone() } else { parcel.contents.whole() };
+        let body = Body::Parcel(parcel.carried_id(), txs);
         Request {
             asker,
             is_urgent: parcel.is_urgent && parcel.is_new,
@@ -245,18 +245,24 @@ impl Sender {
         }
     }
 
-    /// Has statements find a parcel by its key, and returns its asker.
+    /// Has statements find a parcel by its keys, and returns its asker.
     fn enrol(&mut self, id: ParcelId) -> u64 {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
-        let (key, asker) = (
-            Key::of(parcel.carried_id(), &parcel.contents.txs),
-            &mut self.askers[usize::from(parcel.is_package)],
-        );
+        let asker = &mut self.askers[usize::from(parcel.is_package)];
         if asker.parcels == 0 {
             asker.id = self.rng.random();
         }
         asker.parcels += usize::from(parcel.keys.is_empty());
-        if !parcel.keys.contains(&key) {
+        let (name, contents) = (parcel.carried_id(), &parcel.contents);
+        let keys = [
+            (!contents.joints.is_empty()).then(|| Key::of(name, &contents.whole())),
+            Some(Key::of(name, &contents.txs)),
+            (contents.txs.len() > MAX_NAMES)
+                .then(|| Key::asked_by(&question_about(name, &contents.txs))),
+        ];
+        // The last of a parcel's keys is that of its question.
+        for key in keys.into_iter().flatten() {
+            parcel.keys.retain(|known| *known != key);
             parcel.keys.push(key);
             self.by_key.insert(key, id);
         }

@@ -2,7 +2,7 @@
 
 use ferro_relay::childless;
 use ferro_relay::heartbeats::{ReceivedBeat, bit_of};
-use ferro_wire::carry::{Finding, Statement, digest_of};
+use ferro_wire::carry::{Finding, Statement};
 use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
 use ferro_wire::{LinkId, Moment};
 
@@ -96,7 +96,7 @@ impl Sender {
             let parcel = &self.parcels[&id];
             let is_of_this = usize::from(parcel.is_package) == kind
                 && match finding {
-                    Finding::Refused(digest, _) => *digest == digest_of(&parcel.contents.txs),
+                    Finding::Refused(digest, _) => parcel.contents.has_digest(*digest),
                     Finding::Lacking => parcel.keys.last() == Some(key),
                     _ => true,
                 };

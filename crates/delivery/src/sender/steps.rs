@@ -217,6 +217,12 @@ impl Sender {
     ) {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         parcel.answered_at = now;
+        // A retry that works costs little, or a fallen floor would let payments in slowly.
+        let is_last = parcel.attempt.as_ref().is_some_and(|attempt| attempt.resent == builder);
+        if is_last && parcel.answers.holding & builder != 0 {
+            self.retries[Prospect::Good as usize][usize::from(parcel.is_urgent)]
+                .refund(parcel.contents.cost_bytes() * 7 / 8);
+        }
         if parcel.is_confirmed {
             parcel.done |= builder & !parcel.answers.refusals.by(Refused::depends_on_tip);
             if parcel.done == BuilderSet::MAX {
@@ -234,11 +240,6 @@ impl Sender {
             && self.courier.lagging(now) & builder != 0
         {
             self.silences.note_race(builder, carrier.is_some(), now);
-        }
-        // A retry that works costs little, or a fallen floor would let payments in slowly.
-        if attempt.resent == builder && parcel.answers.holding & builder != 0 {
-            self.retries[Prospect::Good as usize][usize::from(parcel.is_urgent)]
-                .refund(parcel.contents.cost_bytes() * 7 / 8);
         }
         (attempt.silent, attempt.resent) = (attempt.silent & !builder, attempt.resent & !builder);
         if attempt.answers_left == 1 {
@@ -577,9 +578,11 @@ impl Sender {
         let overdue_at =
             attempt.began_at + if parcel.is_new { LAST_RESORT } else { LAST_RESORT_AGAIN };
         let kept = if parcel.is_new { 0 } else { DOUBTFUL_PAYMENTS.1 / 2 };
-        let has_turn = (overdue_at <= now || attempt.retries > 1 && attempt.answers_left > 0)
-            && self.doubtful_payments.left(now) > kept
-            && self.doubtful_payments.try_spend(1, now);
+        // What has confirmed is in no pool, so it cannot wait for gossip. Few of those are kept.
+        let has_turn = overdue_at <= now && parcel.is_confirmed
+            || (overdue_at <= now || attempt.retries > 1 && attempt.answers_left > 0)
+                && self.doubtful_payments.left(now) > kept
+                && self.doubtful_payments.try_spend(1, now);
         if has_turn || overdue_at <= now && unreached != 0 {
             let builders = self.courier.reach & if has_turn { missing } else { unreached };
             self.stats.payments_by_courier += u64::from(parcel.direct == 0 && builders != 0);

@@ -1,6 +1,7 @@
 //! Whatever has happened, the builders get each open record that they would take, and receipts are true.
 
 mod confirmed;
+mod shapes;
 mod sizes;
 mod telling;
 mod twins;

@@ -97,7 +97,7 @@ fn check_size(txs: &[Tx], own_txs: usize, limits: &Limits) -> Result<(), Refusal
     Ok(())
 }
 
-fn check_distinct(txs: &[Tx]) -> Result<(), Refusal> {
+pub(super) fn check_distinct(txs: &[Tx]) -> Result<(), Refusal> {
     for (position, tx) in txs.iter().enumerate() {
         if txs[..position].iter().any(|earlier| earlier.txid() == tx.txid()) {
             let detail = format!("{} is in it twice", tx.txid());

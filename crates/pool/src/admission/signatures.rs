@@ -14,7 +14,7 @@ use ferro_linearize::TxSet;
 use smallvec::SmallVec;
 
 use super::inputs::Resolved;
-use super::package::Package;
+use super::package::{Package, check_distinct};
 use super::signature_cache::Answer;
 use super::verdict::PendingVerdict;
 use super::work::{BYTES_PER_HASH_OP, CHEAP_WITNESS_OPS, COIN_OPS, OUTPUT_OPS, TX_OPS};
@@ -122,13 +122,19 @@ impl Pool {
         }
     }
 
-    /// Checks that a package could be valid somewhere: each member is confirmed or pooled, or else has its coins
-    /// and valid witnesses. Conflicts, fees, locks and the sizes of clusters do not count.
+    /// Checks that `txs` are a package that [could be valid somewhere](Self::prove_each).
     pub fn prove(&self, txs: &[Tx], chain: &dyn ChainView) -> Result<(), Refusal> {
         Package::new(txs, &self.limits)?;
+        self.prove_each(txs, chain)
+    }
+
+    /// Checks that each of `txs` is confirmed or pooled, or else has its coins and valid witnesses. Conflicts with
+    /// others, fees, locks and sizes do not count. After [`Reason::Unverified`], run their [check](Self::signature_check).
+    pub fn prove_each(&self, txs: &[Tx], chain: &dyn ChainView) -> Result<(), Refusal> {
+        check_distinct(txs)?;
         self.meter(TX_OPS * txs.len() as u64);
-        let (relatives, mut unverified) = (by_txid(txs), TxSet::EMPTY);
-        for (position, tx) in txs.iter().enumerate().filter(|(_, tx)| self.twin_of(tx).is_none()) {
+        let (relatives, mut proof) = (by_txid(txs), Ok(()));
+        for tx in txs.iter().filter(|tx| self.twin_of(tx).is_none()) {
             let Some(coins) = self.coins_of(tx, &relatives, chain) else {
                 match chain.confirmed_height(&tx.txid()) {
                     Some(_) => continue,
@@ -143,9 +149,11 @@ impl Pool {
             };
             self.meter(OUTPUT_OPS * tx.output_count() as u64);
             policy::check_anywhere(tx, &coins, &self.limits)?;
-            self.check_witness((position, tx), &coins, &mut unverified)?;
+            if !self.is_known_valid(tx, &coins)? {
+                proof = Err(Refusal::new(Reason::Unverified, ""));
+            }
         }
-        refuse_if_any(unverified)
+        proof
     }
 
     /// Those of `txs` that may be sent to another node, because none could blame the sender for them.
@@ -196,22 +204,17 @@ impl Pool {
         let twins = resolved.lighter[..swaps].iter().filter(|twin| self.is_unverified(twin.tx));
         let mut unverified: TxSet = twins.map(|twin| twin.position).collect();
         for new in &resolved.newcomers {
-            self.check_witness((new.position, new.tx), &new.sources.coins, &mut unverified)?;
+            if !self.is_known_valid(new.tx, &new.sources.coins)? {
+                unverified.insert(new.position);
+            }
         }
         refuse_if_any(unverified)
     }
 
-    fn check_witness(
-        &self,
-        (position, tx): (usize, &Tx),
-        spent: &[Coin],
-        unverified: &mut TxSet,
-    ) -> Result<(), Refusal> {
-        let Some(answer) = self.witness_answer(tx, spent) else {
-            unverified.insert(position);
-            return Ok(());
-        };
-        answer.map_err(|error| Refusal::of(tx, Reason::ScriptFailed, error))
+    /// False if its witnesses have yet to be verified, and a refusal if one is invalid.
+    fn is_known_valid(&self, tx: &Tx, spent: &[Coin]) -> Result<bool, Refusal> {
+        let Some(answer) = self.witness_answer(tx, spent) else { return Ok(false) };
+        answer.map(|()| true).map_err(|error| Refusal::of(tx, Reason::ScriptFailed, error))
     }
 
     fn is_unverified(&self, tx: &Tx) -> bool {

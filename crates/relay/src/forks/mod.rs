@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{Block, BlockHash, BlockReader, Chain, HeaderId, Tx};
+use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, Tx};
 use ferro_pool::{MemberOutcome, Pool};
 use ferro_wire::LinkId;
 
@@ -142,7 +142,7 @@ impl Forks {
     pub fn follow_far(
         &mut self,
         peers: &[FarPeer],
-        body: Option<(HeaderId, &Arc<Block>)>,
+        body: Option<(HeaderId, &BlockReader)>,
         chain: &Chain,
     ) -> bool {
         let (progress, tree, tip) = (&mut self.progress, chain.tree(), chain.tip_id());
@@ -154,7 +154,7 @@ impl Forks {
             progress.list_ours(tree.fork(tip, peer.tip).max(newest), chain);
         }
         let Some((id, block)) = body else { return false };
-        progress.queue_whole(id, || Some(BlockReader::of(block.clone())));
+        progress.queue_whole(id, || Some(block.clone()));
         progress.is_idle()
     }
 

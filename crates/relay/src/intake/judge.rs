@@ -23,8 +23,12 @@ pub(super) fn judge(
 ) -> (Result<Accepted, Refusal>, Option<SignatureCheck>) {
     let mut check = None;
     let answer = try_each_way(candidate, unpaid, quote_ops, &mut check, cx);
-    let without_verdict =
-        || cx.pool.signature_check_for(answer.as_ref().err()?, &candidate.txs, cx.view);
+    let without_verdict = || match answer.as_ref().err()? {
+        refusal if candidate.is_to_carry && refusal.reason == Reason::Unverified => {
+            cx.pool.signature_check(&candidate.txs, cx.view)
+        }
+        refusal => cx.pool.signature_check_for(refusal, &candidate.txs, cx.view),
+    };
     let check = check.or_else(without_verdict);
     (answer, check)
 }
@@ -76,7 +80,7 @@ fn prove(candidate: &mut Candidate, refusal: Refusal, cx: &mut Context<'_>) -> R
     if is_about_witnesses(&refusal) || invalid_member(&refusal).is_some() {
         return refusal;
     }
-    let proof = cx.pool.prove(&candidate.txs, cx.view);
+    let proof = cx.pool.prove_each(&candidate.txs, cx.view);
     candidate.is_proven = proof.is_ok();
     proof.err().filter(is_about_witnesses).unwrap_or(refusal)
 }

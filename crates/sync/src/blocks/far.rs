@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ferro_chain::{Block, Chain, HeaderId};
+use ferro_chain::{Block, BlockReader, Chain, HeaderId};
 use ferro_relay::forks::FarPeer;
 use ferro_wire::{LinkId, Moment};
 
@@ -21,7 +21,7 @@ pub(super) struct FarReading {
     pub(super) read: Vec<HeaderId>,
     /// The block whose turn it is.
     next: Option<HeaderId>,
-    body: Option<Arc<Block>>,
+    body: Option<BlockReader>,
 }
 
 impl FarReading {
@@ -30,14 +30,15 @@ impl FarReading {
     }
 
     pub(super) fn take(&mut self, block: Arc<Block>) {
-        self.body = Some(block);
+        self.body = Some(BlockReader::of(block));
     }
 
-    /// The first block on the way to a peer's tip that we have not seen, and that it has not pruned.
+    /// The first block on the way to a peer's tip that we have not seen, and that it has not pruned. One that is ruled
+    /// out counts even if it is stored, since the pool loses its transactions at a restart.
     fn first_unread(&self, tip: HeaderId, peer: &Neighbour, chain: &Chain) -> Option<HeaderId> {
         let tree = chain.tree();
         let seen = tree.last_ancestor(tip, |id| {
-            tree[id].is_complete()
+            tree[id].is_complete() && !tree[id].is_invalid()
                 || tree[id].height() <= peer.pruned_height
                 || self.read.iter().any(|last| tree.leads_to(id, *last))
         });
@@ -61,7 +62,7 @@ impl Blocks {
     }
 
     /// The block of theirs that waits to be read.
-    pub fn far_body(&self) -> Option<(HeaderId, &Arc<Block>)> {
+    pub fn far_body(&self) -> Option<(HeaderId, &BlockReader)> {
         self.far.next.zip(self.far.body.as_ref())
     }
 
@@ -97,5 +98,6 @@ impl Blocks {
             (!is_spare).then_some((peer.is_stranger(), peer.strikes, left, id))
         });
         self.far.next = unread.min().map(|(.., id)| id);
+        self.far.body = self.far.next.and_then(|id| chain.reader(id));
     }
 }
