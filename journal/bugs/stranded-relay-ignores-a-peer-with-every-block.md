@@ -2,7 +2,7 @@
 
 - **State:** open
 - **Rank:** 3
-- **Kind:** hang
+- **Kind:** crash or hang
 - **Found by:** the independent test of upgrades and the chain's storage
 - **Cases:** `pruned_relay_follows_a_reorganization_through_a_peer_with_every_block`
 - **Tests:** none
