@@ -12,7 +12,7 @@ fn twins(calls: impl Fn(&mut Rig)) -> [[Rig; 2]; 2] {
     pairs
 }
 
-fn submitted(arming: Arming, deadline_height: u32) -> Request {
+pub(super) fn submitted(arming: Arming, deadline_height: u32) -> Request {
     let (parents, (children, _)) = (arming.txs, arming.ladder.unwrap());
     Request::Ladder(LadderSubmission { parents, children, deadline_height })
 }
@@ -22,10 +22,15 @@ fn of_channel(rung: impl Fn(u64) -> TxBuilder) -> Arming {
 }
 
 impl Rig {
-    fn mine_the_cheat(&mut self) {
+    pub(super) fn mine_the_cheat(&mut self) {
         assert!(self.relay(&[&cheat()]));
         self.mine(&[&cheat()]);
         self.finish();
+    }
+
+    /// With right clocks a lone node needs no fork. A group must be told that a backup is its own.
+    fn fork_of_a_group(&self) -> Option<u64> {
+        self.log.is_some().then(|| self.saved.highest_index())
     }
 
     /// The state of `tx`, which must be the same after a restart and in the next backup.
@@ -93,8 +98,8 @@ fn an_old_disk_takes_every_change_of_its_later_backup() {
             }
             home.change(disarm());
             old.now = home.now;
-            // With right clocks it needs no fork.
-            old.restore_at((!skew.is_zero()).then(|| old.saved.highest_index()), &home.backup());
+            let fork = (!skew.is_zero()).then(|| old.saved.highest_index());
+            old.restore_at(fork.or(old.fork_of_a_group()), &home.backup());
             let states = [&resent, &bump, &abandoned, &bumped, &tx].map(|tx| old.lasting_state(tx));
             assert_eq!(states, [Some(Pooled), Some(Pooled), None, None, None]);
             assert_eq!(old.saved.nearest_deadline(), Some(6));
@@ -117,9 +122,10 @@ fn a_channel_s_tombstone_ends_what_has_fired_after_it_and_nothing_that_fired_bef
             let mut backup = home.backup();
             is_reversed.then(|| backup.reverse());
             old.now = home.now;
+            let forks = [&home, &old].map(Rig::fork_of_a_group);
             old.mine_the_cheat();
-            for mut rig in [home, old] {
-                rig.restore(&backup);
+            for (mut rig, fork) in [home, old].into_iter().zip(forks) {
+                rig.restore_at(fork, &backup);
                 assert_eq!(rig.lasting_state(&first), had_fired.then_some(Pooled));
             }
         }
@@ -155,9 +161,10 @@ fn a_restored_bump_ends_a_second_firing_although_it_leaves_out_the_fee_coin() {
             home.finish();
             home.answer(lone(&justice(9_500).build()));
             old.now = home.now + HOUR;
+            let fork = old.fork_of_a_group();
             old.mine(&[]);
             old.finish();
-            old.restore(&home.backup());
+            old.restore_at(fork, &home.backup());
             assert_eq!(old.lasting_state(&funded(1_000).build()), None, "{is_awaited} {had_fired}");
         }
     }
@@ -178,7 +185,7 @@ fn a_later_backup_ends_what_a_bump_had_although_that_has_ended_too() {
             let mut new = Rig { now: home.now, ..rig() };
             new.restore(&[home.backup(), old.backup()].concat());
             old.now = home.now;
-            old.restore(&home.backup());
+            old.restore_at(old.fork_of_a_group(), &home.backup());
             assert_eq!([&mut old, &mut new].map(|rig| rig.lasting_state(&first)), [None; 2]);
         }
     }
