@@ -35,6 +35,8 @@ A store notes the last run of another store's backup that it has taken. So a nod
 
 Between unrelated stores, and for a bare `importpackage`, there is no fork to find. A stamp that is ahead of the clock then yields to every call made here, and any other is believed.
 
+## Cost
+
 ## What is left
 
 - No rule can order the calls of two unrelated stores whose clocks disagreed, once the stamps are in the past. A group used to put its own calls last there, which lost a stand-in's.

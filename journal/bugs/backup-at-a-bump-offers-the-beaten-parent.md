@@ -1,15 +1,11 @@
 # backup-at-a-bump-offers-the-beaten-parent
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** the twin test
 - **Cases:** none
 - **Tests:** `a_backup_at_the_reply_to_a_bump_offers_no_beaten_parent`
-
-## Known issue
-
-A backup that begins in the moment after a fee bump can make a restored node offer the replaced transaction, if a child of it was saved apart.
 
 ## How it showed
 
@@ -17,8 +13,14 @@ A wallet saved a parent and its child apart, and then replaced the parent. In se
 
 ## Cause
 
-A record notes a beaten ancestor at its next reconciliation, from the ended record that has it as a member. Nothing but the pool wakes it for that, and a backup leaves out an ended record that its bump outbids.
+A record notes a beaten ancestor at its next reconciliation, from the ended record that has it as a member. A backup left out an ended record that its bump outbids.
 
-## What was tried
+## Fix
 
-The bump itself made up to 64 such records note it, and made all of them due. That cured the test and the four seeds. But in seed 1212 of `a_batch_gets_the_answers_that_its_calls_would_get_one_by_one`, a batched call then got another reason for its refusal than a lone one, with the same quote. Judging a refused early draft again did not cure that. Its cause was not found, so the change was undone.
+A backup keeps such a record while a wanted one has yet to note its member, and puts it first.
+
+An earlier cure had the bump itself make up to 64 descendants note it. That changed the reason for one refusal in seed 1212 of `a_batch_gets_the_answers_that_its_calls_would_get_one_by_one`, and was undone. This one changes no call.
+
+## Cost
+
+By reasoning, if any record is outbid, a snapshot reads the wanted records that have ancestors, and then at most the outbid ones and their bumps. That happens off the main loop. It does not look at ancestors that a record only borrows.

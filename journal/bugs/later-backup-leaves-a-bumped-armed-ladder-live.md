@@ -1,15 +1,11 @@
 # later-backup-leaves-a-bumped-armed-ladder-live
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent attempt to break the fixes of restores
 - **Cases:** `later_backup_ends_an_armed_ladder_whose_bump_has_ended`
-- **Tests:** none
-
-## Known issue
-
-A restore onto an old disk leaves an armed ladder live, if the bump that ended it was itself abandoned. Call `abandonpackage` for it.
+- **Tests:** `an_abandoned_bump_still_ends_the_armed_record_on_an_old_disk`, `later_backup_ends_an_armed_ladder_whose_bump_has_ended`
 
 ## How it showed
 
@@ -17,4 +13,12 @@ A ladder was armed, bumped before it fired, and the bump abandoned. After the la
 
 ## Cause
 
-By reading, a row that a bump ends leaves no tombstone, and a backup leaves out the abandoned bump. A tombstone for the row may cure it. That has not been tried.
+A row that a bump ends leaves no tombstone, so the bump is the only witness. A backup left out abandoned records.
+
+## Fix
+
+A backup has the abandoned records too, and an imported one ends what its call did. A tombstone for the row was weighed and not built: it names a txid, and would also end other rows that share it.
+
+## Cost
+
+By reasoning, a backup has one more record for each abandonment, until blocks bury it.

@@ -1,15 +1,11 @@
 # next-backup-forgets-the-fork
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent attempt to break the fixes of restores
 - **Cases:** `backup_of_a_restored_node_keeps_what_was_saved_since_the_loss`
-- **Tests:** none
-
-## Known issue
-
-If the clock was fast before a loss, a second backup and restore can lose a bump that was made between the loss and the first restore. Submit it again.
+- **Tests:** `a_kill_after_any_write_of_a_restore_leaves_the_order_for_the_next_backup`, `restores_leave_what_one_node_would_hold`, `backup_of_a_restored_node_keeps_what_was_saved_since_the_loss`
 
 ## How it showed
 
@@ -17,4 +13,12 @@ With 60 s of skew, both the bump and its ladder were unknown after the second re
 
 ## Cause
 
-By reading, [the fork](../forks.md) decides only in the first restore, and the import keeps its higher stamp. Dating it below each record that the fork alone makes later may cure it. That has not been tried.
+The fork decided only while one record was imported. That record kept its higher stamp, so the next backup said the opposite of the store.
+
+## Fix
+
+The calls after the fork are [lifted](../forks.md) above each import before it is judged.
+
+## Cost
+
+See [the design](../forks.md#cost).

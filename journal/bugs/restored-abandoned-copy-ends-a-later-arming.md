@@ -1,15 +1,11 @@
 # restored-abandoned-copy-ends-a-later-arming
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the independent attempt to break the fixes of restores
 - **Cases:** `restore_keeps_an_arming_of_what_was_abandoned_before_the_loss`
-- **Tests:** none
-
-## Known issue
-
-If the clock was fast before a loss, a restore can end a justice that was abandoned then and has been armed again since. Arm it once more.
+- **Tests:** `restores_leave_what_one_node_would_hold`, `restore_keeps_an_arming_of_what_was_abandoned_before_the_loss`
 
 ## How it showed
 
@@ -17,4 +13,12 @@ With 60 s of skew, the justice was unknown after the restore, and no builder got
 
 ## Cause
 
-By reading, a backup now holds abandoned records that had fired. `what_is_left` in `calls/firing.rs` compares such a copy by its fast stamp, which `predate` does not lower. No cure has been tried.
+An import was dated before a later arming, but only in two of its three stamps. An ended copy is compared by the third.
+
+## Fix
+
+No import is dated any more. The arming is [lifted](../forks.md) above it.
+
+## Cost
+
+See [the design](../forks.md#cost).

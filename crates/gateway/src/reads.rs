@@ -32,9 +32,18 @@ pub async fn exact(group: &Group, calls: &[Call]) -> Vec<Outcome> {
         Some((_, answers)) => answers.outcomes,
         None => vec![Err(no_leader(group)); calls.len()],
     };
-    // A transaction is the same wherever it is found.
     for (call, outcome) in calls.iter().zip(&mut outcomes) {
         let is_unable = has_code(outcome, Code::NotReady) || is_pruned(outcome);
+        // A group that has lost records is sure of no listing until a restore, which begins with this one.
+        let names_store = call.method == "listpackages" && call.option(0, "store") == true;
+        if is_unable
+            && names_store
+            && let Some(leader) = group.view(|view| view.leader)
+        {
+            let calls = std::slice::from_ref(call);
+            *outcome = ask_in_turn(group, &[leader.member], calls, false).await.0.remove(0);
+        }
+        // A transaction is the same wherever it is found.
         if is_unable && call.method == "getrawtransaction" {
             let found = plain(group, std::slice::from_ref(call)).await.remove(0);
             if found.is_ok() || is_pruned(outcome) && !has_code(&found, Code::NotFound) {

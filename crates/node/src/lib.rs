@@ -17,6 +17,7 @@ mod group;
 mod node;
 mod pool_log;
 mod prices;
+mod restored;
 mod return_job;
 mod settings;
 
@@ -41,5 +42,6 @@ pub use group::GroupSettings;
 pub use node::{Disk, DiskError, Node};
 pub use pool_log::{PoolChange, PoolLog};
 pub use prices::{Confidence, estimate_feerate};
+pub use restored::restored_run;
 pub use return_job::ReturnJob;
 pub use settings::{ChainSettings, Settings};

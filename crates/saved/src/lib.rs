@@ -12,6 +12,7 @@
 //! | `seen`, `reached`, `record`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
+//! | `fork` | Which calls came after a backup. |
 //! | `shared` | The large undone ancestors, once for all records. |
 //! | `records`, `siblings` | Those, in step; and who pays for a parent that is kept out. |
 //! | `bulky`, `work_queue`, `scanner`, `rechecker` | Who is due to be reconciled: by blockers, by blocks, and in turn. |
@@ -26,6 +27,7 @@
 //! | `calls` | Submitting, abandoning and importing. |
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
 //! | `membership`, `divergence`, `watching`, `misfirings` | What a group's log tells its member, and what is asked of the watcher. |
+//! | `lifting` | The imports that wait for later calls to get higher stamps. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
@@ -43,10 +45,12 @@ mod disk;
 mod divergence;
 mod ending;
 mod event;
+mod fork;
 mod held_events;
 mod held_queries;
 mod index;
 mod ladder;
+mod lifting;
 mod limits;
 mod listing;
 mod loader;
@@ -119,6 +123,7 @@ use held_queries::HeldQuestions;
 pub use held_queries::StatusQuery;
 pub use ladder::base::HeardHeights;
 pub use ladder::vetting::BadLadder;
+use lifting::Lifting;
 pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
@@ -156,6 +161,7 @@ pub struct Saved {
     watcher: Watcher,
     disarming: Disarming,
     misfirings: Misfirings,
+    lifting: Lifting,
 }
 
 impl Saved {
@@ -203,6 +209,7 @@ impl Saved {
             watcher,
             disarming,
             misfirings: Misfirings::default(),
+            lifting: Lifting::default(),
         })
     }
 
@@ -210,13 +217,14 @@ impl Saved {
     pub fn handle_request(
         &mut self,
         id: CallId,
-        mut request: Request,
+        request: Request,
         sequence: Sequence,
         cx: &mut Context<'_>,
     ) {
-        if let Request::Import(import) = &mut request {
-            self.predate(import, cx.clock);
-        }
+        self.enter_or_hold(id, (request, sequence), cx);
+    }
+
+    fn enter(&mut self, id: CallId, request: Request, sequence: Sequence, cx: &mut Context<'_>) {
         let least_stamp = match sequence.submitter {
             Submitter::Wallet => {
                 self.watcher.stamp_for(&request, &self.reconciler.records.store, cx)
@@ -332,6 +340,7 @@ impl Saved {
             self.calls.handle_timeout(&mut self.reconciler, cx);
         }
         self.advance_disarming(cx);
+        self.advance_lifting(cx);
         self.end_misfirings(cx);
         self.watcher.handle_timeout(&mut self.calls, &mut self.reconciler, cx);
         self.reconciler.records.store.start_background_writes(cx.clock.now);
@@ -350,7 +359,7 @@ impl Saved {
         let writes_at = writes_at.min(self.held_events.poll_timeout());
         let writes_at =
             writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
-        let writes_at = writes_at.min(self.misfirings.poll_timeout());
+        let writes_at = writes_at.min(self.misfirings.poll_timeout()).min(self.poll_lifting());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
             &self.reconciler,
             is_ready,
@@ -379,9 +388,14 @@ impl Saved {
         self.watcher.drain_events(store).map(Output::Event).for_each(&mut push);
         std::iter::from_fn(|| self.calls.poll_reply())
             .chain(self.watcher.drain_replies())
+            .filter_map(|reply| self.lifting.pass_on(reply))
             .filter_map(|reply| self.misfirings.pass_on(self.disarming.pass_on(reply)?))
             .for_each(|(id, reply)| push(Output::Reply(id, reply)));
-        self.misfirings.drain_replies().for_each(|(id, reply)| push(Output::Reply(id, reply)));
+        let replies = self.misfirings.drain_replies().chain(self.lifting.drain_replies());
+        replies.for_each(|(id, reply)| push(Output::Reply(id, reply)));
+        if self.lifting.is_idle() {
+            self.calls.floor = Timestamp::default();
+        }
     }
 
     /// The next thing that gossip or delivery is to do.

@@ -2,7 +2,7 @@
 //!
 //! An old disk, or an earlier backup, fires its rows at once. The tombstone comes with a later backup. What had fired
 //! before that tombstone goes on, and is in the same backup, whose import takes it out of those that were
-//! [made here](is_made_here).
+//! [made here](super::catalog::Catalog::is_made_here).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +10,8 @@ use ferro_chain::OutPoint;
 use ferro_wire::Moment;
 
 use super::disk::format::{Body, RecordState};
+use super::fork::Fork;
 use super::record::Fuse;
-use super::transfer::{Fork, is_made_here};
 use super::watch::{WatchChange, after_some_effect};
 use super::{Context, Import, ImportOutcome, Request, Saved, Sequence, Timestamp};
 use crate::{CallId, Reply, StorageError};
@@ -95,7 +95,7 @@ impl Saved {
         let (records, mut copies) = (&self.reconciler.records, Vec::new());
         for &(funding, stamp) in &call.channels {
             let fired = records.catalog.find(Fuse::channel(funding)).filter(|it| it.1.is_wanted());
-            let fork = call.fork.index_for(stamp, cx.clock);
+            let fork = call.fork.index_for(stamp, &records.catalog, cx.clock);
             for slot in BTreeSet::from_iter(fired.map(|(slot, _)| slot)) {
                 let Body { mut record, confirmed_ancestors, .. } = records.read(slot)?;
                 let is_armed_before = record.fuse.as_ref().is_some_and(|fuse| {
@@ -106,7 +106,7 @@ impl Saved {
                 let firing = record.after.map_or(records.catalog[slot].index(), |after| after + 1);
                 if is_armed_before
                     && (record.timestamp > stamp || firing > fork)
-                    && is_made_here(&record, &records.catalog)
+                    && records.catalog.is_made_here(&records.catalog[slot])
                     && !record.fuse.as_ref().is_some_and(|fuse| fuse.is_judged)
                     && !self.watcher.has_disarmed(funding, stamp, &records.store)?
                 {

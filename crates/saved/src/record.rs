@@ -57,6 +57,8 @@ pub(super) struct Record {
     pub(super) timestamp: Timestamp,
     /// If it repeats a record that was still wanted, when that was first asked for. Otherwise 0.
     pub(super) repeats_since: Timestamp,
+    /// The index of that first call, if it was made to this node or its group. Otherwise 0.
+    pub(super) first_index: u64,
     /// Only one from an earlier release has this.
     pub(super) seen: Option<Seen>,
     /// In a group, the last entry of the log that its call knew of.
@@ -200,10 +202,6 @@ impl Timestamp {
     pub(super) fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
-
-    pub(super) fn previous(self) -> Self {
-        Self(self.0.saturating_sub(1))
-    }
 }
 
 impl RecordKind {
@@ -229,6 +227,7 @@ impl Record {
         Self {
             timestamp,
             repeats_since: Timestamp(0),
+            first_index: 0,
             seen: None,
             after: None,
             lost_after: 0,

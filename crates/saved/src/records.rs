@@ -250,6 +250,7 @@ impl Records {
             self.rewrite(slot, &body);
         }
         let record = Arc::new(self.with_loans(slot, body.record));
+        self.catalog.update(slot, |entry| entry.has_ancestors = !record.ancestors.is_empty());
         self.catalog.reindex(slot, Some(&old), &record);
         self.cache.replace(slot, &record);
         Ok(record)

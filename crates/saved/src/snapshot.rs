@@ -4,20 +4,24 @@
 //! overwrites a record in place, so any thread can then read them all while the node goes on.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+
+use ferro_chain::{Tx, Txid};
+use ferro_wire::WireError;
 
 use super::catalog::Entry;
 use super::disk::SavedReader;
 use super::disk::format::{Body, RecordState};
 use super::listing::{Listed, rank_of};
+use super::record::Submitter;
 use super::records::Records;
 use super::shared::SharedView;
 use super::watch::{WatchExport, WatchSnapshot};
 use crate::StorageError;
 
-/// Every record that had not ended at one moment, and the abandonments. It also has the ended records that
-/// nothing else in it is sure to end, since an old disk or backup may have those live.
+/// The records of one moment. An ended one is left out only if another does all that it would in a restore: end its
+/// own live copy, what its call ended, and the armed rows that it bumped.
 #[derive(Debug)]
 pub struct Snapshot {
     entries: Vec<Entry>,
@@ -32,7 +36,7 @@ impl Snapshot {
     pub(super) fn of(records: &Records, watches: WatchSnapshot) -> Self {
         let entries = records.catalog.range(0..usize::MAX).map(|(_, entry)| *entry);
         Self {
-            entries: entries.filter(|entry| !entry.is_abandoned || entry.was_armed).collect(),
+            entries: entries.collect(),
             unwritten: records.store.all_unwritten().clone(),
             disk: records.store.reader().frozen(),
             shared: records.shared.view(),
@@ -44,11 +48,16 @@ impl Snapshot {
     /// for the main loop.
     ///
     /// But remainders follow the conflicted records, by which alone a node can tell that they were abandoned.
+    /// And the records that tell a child of its beaten parent go first, or that parent would be offered meanwhile.
     pub fn sort(&mut self) {
-        self.drop_outbid();
+        let outbid = self.take_outbid();
+        let beaten = self.with_descendants(outbid);
+        let telling = BTreeSet::from_iter(beaten.iter().map(family));
+        self.entries.extend(beaten);
         self.entries.sort_by_cached_key(|entry| {
             let is_confirmed = entry.is_wanted() && !entry.is_open() && !entry.is_conflicted();
             (
+                !telling.contains(&family(entry)) || entry.is_remainder,
                 is_confirmed,
                 entry.is_remainder,
                 entry.is_remainder && entry.is_open(),
@@ -59,11 +68,10 @@ impl Snapshot {
     }
 
     /// Most superseded records have a later one that pays more for the same coins, and so stands for them.
-    fn drop_outbid(&mut self) {
-        let family = |entry: &Entry| (entry.submitter, entry.coins);
+    fn take_outbid(&mut self) -> Vec<Entry> {
         self.entries.sort_unstable_by_key(|entry| (family(entry), Reverse(entry.timestamp)));
         let mut later: Option<Entry> = None;
-        self.entries.retain(|entry| {
+        let outbid = self.entries.extract_if(.., |entry| {
             let is_outbid = later.is_some_and(|later| {
                 family(&later) == family(entry)
                     && later.bid.outdoes(entry.bid)
@@ -73,8 +81,39 @@ impl Snapshot {
             if is_kept && !entry.is_remainder && !entry.was_armed {
                 later = Some(*entry);
             }
-            is_kept
+            !is_kept
         });
+        outbid.collect()
+    }
+
+    /// Those of the `outbid` records of which a wanted one has a member among its ancestors, and has not noted it as
+    /// [beaten](super::record::Record::beaten). It would learn that from them.
+    fn with_descendants(&self, mut outbid: Vec<Entry>) -> Vec<Entry> {
+        let mut ancestors = BTreeSet::<Txid>::new();
+        let heirs = self.entries.iter().filter(|entry| entry.is_wanted() && entry.has_ancestors);
+        for Body { record, .. } in heirs.filter(|_| !outbid.is_empty()).flat_map(|it| self.body(it))
+        {
+            let txids = record.ancestors.iter().map(Tx::txid);
+            ancestors.extend(txids.filter(|txid| !record.beaten.contains(txid)));
+        }
+        if ancestors.is_empty() {
+            return Vec::new();
+        }
+        // A parent that the bump has too is not beaten.
+        let families = BTreeSet::from_iter(outbid.iter().map(family));
+        let bumps =
+            self.entries.iter().filter(|it| it.is_wanted() && families.contains(&family(it)));
+        for bump in bumps.flat_map(|entry| self.body(entry)) {
+            bump.record.names().for_each(|txid| _ = ancestors.remove(&txid));
+        }
+        // The latest that has each is enough.
+        outbid.retain(|entry| {
+            let count = ancestors.len();
+            let body = (count > 0).then(|| self.body(entry).ok()).flatten();
+            body.iter().flat_map(|it| it.record.names()).for_each(|it| _ = ancestors.remove(&it));
+            ancestors.len() < count
+        });
+        outbid
     }
 
     /// How many records there are.
@@ -90,8 +129,7 @@ impl Snapshot {
     /// Reads the record in this place, as a restart at that moment would have found it.
     pub fn read(&self, place: usize) -> Result<Listed, StorageError> {
         let entry = &self.entries[place];
-        let damaged = |why| StorageError::Failed(format!("a record is damaged: {why}"));
-        let body = Body::decode(&self.get(entry.serial.body_key())?).map_err(damaged)?;
+        let body = self.body(entry)?;
         let record_state = match entry.has_record_state {
             true => {
                 RecordState::decode(&self.get(entry.serial.state_key())?, body.record.rung_count())
@@ -100,6 +138,10 @@ impl Snapshot {
             false => RecordState::default(),
         };
         Ok(Listed::of_body(entry, body, record_state, &self.shared))
+    }
+
+    fn body(&self, entry: &Entry) -> Result<Body, StorageError> {
+        Body::decode(&self.get(entry.serial.body_key())?).map_err(damaged)
     }
 
     fn get(&self, key: u64) -> Result<Vec<u8>, StorageError> {
@@ -113,4 +155,13 @@ impl Snapshot {
             None => self.disk.get(key),
         }
     }
+}
+
+/// The same for a record and its bumps, as long as they spend the same outside coins.
+fn family(entry: &Entry) -> (Submitter, u32) {
+    (entry.submitter, entry.coins)
+}
+
+fn damaged(why: WireError) -> StorageError {
+    StorageError::Failed(format!("a record is damaged: {why}"))
 }

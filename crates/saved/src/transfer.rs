@@ -2,26 +2,13 @@
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{Tx, Txid};
-use ferro_wire::{Clock, Reader, WireError, Writer};
+use ferro_wire::{Reader, WireError, Writer};
 
-use super::catalog::{Catalog, Entry};
 use super::disk::format::{Body, ORDERED_VERSION, RecordState};
+use super::fork::Fork;
 use super::limits::{self, Excess};
-use super::record::{Record, Timestamp};
 
 const CHECKSUM_BYTES: usize = 8;
-/// Clocks that are set right differ by less than this.
-const MAX_SKEW_US: u64 = 1_000_000;
-
-/// Where the history of a backup parts from this store's.
-///
-/// Within one history stamps are exact, since each call rises above its kin. But a call that came after a loss
-/// could not rise above what was lost. It follows the whole backup, whatever the clocks have said.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Fork {
-    /// The index of the last call here that may have come before any in the backup, if that is known.
-    pub index: Option<u64>,
-}
 
 /// A whole record, as a listing gives it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,25 +39,13 @@ pub struct Import {
 #[derive(Clone, Debug)]
 pub struct Ancestor(pub Tx);
 
-impl Fork {
-    /// Leaves everything to the stamps.
-    pub const NONE: Self = Self { index: Some(u64::MAX) };
-
-    /// The calls made here that have a higher index than this came after an import with this stamp. A stamp from
-    /// the future proves nothing, so without a known fork they all did.
-    pub fn index_for(self, Timestamp(stamp): Timestamp, clock: Clock) -> u64 {
-        let is_ahead = stamp > Timestamp::at(clock).0 + MAX_SKEW_US;
-        self.index.unwrap_or(if is_ahead { 0 } else { u64::MAX })
-    }
-}
-
 impl Export {
     pub(super) fn new(
         Body { mut record, confirmed_ancestors, .. }: Body,
         record_state: RecordState,
         ancestors: Vec<Txid>,
     ) -> Self {
-        record.is_imported = false;
+        (record.is_imported, record.first_index) = (false, 0);
         let txids = record.txids(record_state.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (is_remainder, beaten) = (record.is_remainder, record.beaten.to_vec());
@@ -99,7 +74,7 @@ impl Import {
         // A block template must never rest on another node's word.
         record.is_verified = false;
         // That was an index in another log, or in none.
-        (record.after, record.lost_after) = (None, 0);
+        (record.after, record.lost_after, record.first_index) = (None, 0, 0);
         Ok(Self {
             body: Body::new(record, confirmed_ancestors),
             record_state,
@@ -109,7 +84,7 @@ impl Import {
 
     /// Says that this node's calls with a higher index came after the backup.
     pub fn forked_at(self, index: Option<u64>) -> Self {
-        Self { fork: Fork { index }, ..self }
+        Self { fork: index.map_or(Fork::Unknown, Fork::At), ..self }
     }
 }
 
@@ -133,21 +108,6 @@ impl Ancestor {
             reader.finish().map(|()| Self(tx))
         };
         bytes.starts_with(&Self::HEAD).then(read)
-    }
-}
-
-/// Whether a call or a firing at this node or its group has saved a record, and no import.
-pub(super) fn is_made_here(record: &Record, catalog: &Catalog) -> bool {
-    if catalog.is_of_member() { record.after.is_some() } else { !record.is_imported }
-}
-
-/// The index of the call to this node or its group that asked for a record, or 0 if none is known to have.
-pub(super) fn call_index(entry: &Entry, record: &Record, catalog: &Catalog) -> u64 {
-    match &record.fuse {
-        _ if !is_made_here(record, catalog) => 0,
-        Some(fuse) => fuse.call_index,
-        None if record.is_remainder => record.after.map_or(0, |after| after + 1),
-        None => entry.index(),
     }
 }
 

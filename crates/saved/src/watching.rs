@@ -3,11 +3,8 @@
 use ferro_chain::{Chain, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
-use ferro_wire::Clock;
 
 use super::catalog::Entry;
-use super::record::Terms;
-use super::transfer::Import;
 use super::watch::{
     Armed, ArmedPage, ArmedQuery, KEYS, ScanContext, SearchOutcome, SpendCursor, SpendPage,
     WatchChange, WatchStats,
@@ -23,28 +20,13 @@ impl Saved {
 
     /// Takes a call that watches, arms or ceases to.
     pub fn handle_watch(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
+        if change.is_import() {
+            return self.lifting.hold_rows(id, change, routing);
+        }
         if change.is_of_channel() {
             self.disarming.begin(id, None, Sequence { routing, ..Sequence::default() });
         }
-        self.misfirings.begin(id, &change);
         self.watcher.handle_call(id, change, routing);
-    }
-
-    /// Dates an import before the armings that came after its backup, which go by stamps alone. A package keeps its
-    /// stamp, and counts as a repeat, since that ends no arming.
-    pub(super) fn predate(&self, Import { body, fork, .. }: &mut Import, clock: Clock) {
-        let (record, store) = (&mut body.record, &self.reconciler.records.store);
-        let fork = fork.index_for(record.timestamp, clock);
-        if fork < self.highest_index()
-            && record.is_of_a_call()
-            && let Some(armed_at) = self.watcher.armed_after(fork, record, store)
-            && armed_at <= record.first_called_at()
-        {
-            match record.terms {
-                Terms::Abandonment { .. } => record.timestamp = armed_at.previous(),
-                _ => record.repeats_since = armed_at,
-            }
-        }
     }
 
     /// The reply to a late arming, if a call that it did not know of names its transactions or spends their coins.

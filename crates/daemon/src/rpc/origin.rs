@@ -1,6 +1,7 @@
 //! Whose records a copy has, and the one comparison between two copies.
 
-use ferro_node::{Call, GroupStatus, Node};
+use ferro_node::{Call, GroupStatus, Node, restored_run};
+use ferro_wire::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -11,6 +12,9 @@ use super::member::{MemberRequest, if_judged, require_all_records};
 use super::plan::not_written;
 use super::reply::on_worker;
 use crate::storage::{Identity, Reach};
+
+/// Added to the name of a run, it names the position at which that run began.
+const FORK_OFFSET: u64 = 1 << 10;
 
 /// Whose records a listing has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,12 +28,17 @@ pub struct Origin {
     /// How far it has the records of each run of the node, or of its leaders, ending with the present one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub runs: Vec<Reach>,
+    /// Those of a group.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub members: Vec<NodeId>,
 }
 
 impl Origin {
     pub(super) fn of(node: &Node, member: Option<&MemberRequest>, store: &Identity) -> Self {
         let complete = require_all_records(node, member).is_ok();
-        let (id, position, runs) = match node.group() {
+        let group = node.group();
+        let members = group.iter().flat_map(|group| &group.members).map(|it| it.id).collect();
+        let (id, position, runs) = match group {
             Some(GroupStatus { id: Some(id), applied, .. }) => {
                 let runs =
                     node.group_runs().into_iter().map(|(run, position)| Reach { run, position });
@@ -40,7 +49,7 @@ impl Origin {
                 (node.store_id().to_string(), position, store.runs.at(position))
             }
         };
-        Self { id, position, complete, runs }
+        Self { id, position, complete, runs, members }
     }
 
     /// Whether this is known to have every record of `other`, or else to have ended it.
@@ -56,22 +65,61 @@ impl Origin {
     /// The position up to which this store's calls may have come before those of `backup`. The others came after
     /// them all. `None` if their runs do not tell.
     pub fn fork_from(&self, backup: &Self) -> Option<u64> {
-        let shared = self
-            .reaches()
-            .filter(|own| !own.is_lost() && backup.reaches().any(|other| other.run == own.run));
+        let shared = self.reaches().filter(|own| !own.is_lost() && backup.names(own.run));
         let shared = Vec::from_iter(shared);
-        // A store that has had a backup of this one may have stood in for it at any time.
+        // A store that has had a backup of a lone node may have stood in for it at any time.
         if self.id != backup.id {
-            return shared.iter().any(is_named).then_some(self.position);
+            return (self.members.is_empty() && shared.iter().any(is_named))
+                .then_some(self.position);
         }
+        // A group would take an import without a fork for another store's.
         if self.runs.contains(&Reach::FORGOTTEN) || backup.runs.contains(&Reach::FORGOTTEN) {
-            return None;
+            return (!self.members.is_empty()).then_some(self.position);
         }
         let [own_loss, its_loss] = [self, backup].map(|it| it.reaches().find(Reach::is_lost));
+        // Of two losses, one that has yet to be made good is the later.
+        let its_loss = its_loss.filter(|_| self.complete || own_loss.is_none());
         if shared.is_empty() && its_loss.is_some() {
             return None;
         }
-        shared.into_iter().chain(own_loss).chain(its_loss).map(|reach| reach.position).max()
+        let ends = shared.into_iter().chain(own_loss).chain(its_loss).map(|reach| reach.position);
+        self.earlier_forks(backup).chain(ends.max()).min()
+    }
+
+    /// What this store is to note once it has all of its own `backup`.
+    ///
+    /// The runs of that will hide where this store's own had ended. So it also notes the fork, under a name made from
+    /// that of its first run from there on.
+    pub fn note_of(&self, backup: &Self) -> Self {
+        let fork = self.fork_from(backup).filter(|_| self.earlier_forks(backup).next().is_none());
+        let note = fork.and_then(|position| {
+            let own = || self.reaches().filter(|own| is_named(own) && !backup.names(own.run));
+            let first = own().filter(|own| own.position > position).min_by_key(|own| own.position);
+            Some(Reach { run: first.or_else(|| own().last())?.run + FORK_OFFSET, position })
+        });
+        Self { runs: note.into_iter().chain(backup.reaches()).collect(), ..backup.clone() }
+    }
+
+    /// Those that were [noted](Self::note_of) before runs that `backup` has not seen.
+    fn earlier_forks(&self, backup: &Self) -> impl Iterator<Item = u64> {
+        let is_unseen = |run| self.names(run) && !backup.names(run);
+        self.reaches()
+            .filter(move |it| it.run.checked_sub(FORK_OFFSET).is_some_and(is_unseen))
+            .map(|it| it.position)
+    }
+
+    fn names(&self, run: u64) -> bool {
+        self.reaches().any(|reach| reach.run == run)
+    }
+
+    /// The names by which a group knows whose loss this copy makes good.
+    fn owners(&self) -> Vec<Reach> {
+        let store = faster_hex::hex_decode_vec(self.id.as_bytes()).ok();
+        let members = self.members.iter().map(|member| &member.0[..]);
+        let ids = members.chain(store.as_deref().filter(|_| self.members.is_empty()));
+        ids.filter(|_| self.complete)
+            .map(|id| Reach { run: restored_run(id), position: 0 })
+            .collect()
     }
 
     /// Its `runs`, if it names any.
@@ -98,8 +146,9 @@ impl Restored {
         let group = backend.node.read(|node| node.group()?.id).await?;
         let id = group.map_or_else(|| store.id().to_string(), |id| faster_hex::hex_string(&id));
         let last = copy.reaches().last().filter(is_named).map(|it| Reach { position: 0, ..it });
-        let runs = if id == copy.id { copy.reaches().collect() } else { Vec::from_iter(last) };
+        let mut runs = if id == copy.id { copy.reaches().collect() } else { Vec::from_iter(last) };
         if group.is_some() {
+            runs.extend(copy.owners().into_iter().filter(|_| id != copy.id));
             let runs = runs.iter().map(|reach| (reach.run, reach.position)).collect();
             return if_judged(backend.node.call(Call::NoteRestored(runs)).await?).map(drop);
         }
@@ -121,7 +170,7 @@ mod tests {
 
     fn origin(id: &str, runs: &[(u64, u64)]) -> Origin {
         let runs = Vec::from_iter(runs.iter().map(|&(run, position)| Reach { run, position }));
-        Origin { id: id.to_owned(), position: 99, complete: true, runs }
+        Origin { id: id.to_owned(), position: 99, complete: true, runs, members: Vec::new() }
     }
 
     #[test]
@@ -139,5 +188,28 @@ mod tests {
         let of_other = |backup: &[_]| origin("a", &old_disk).fork_from(&origin("b", backup));
         assert_eq!(of_other(&[(0, 0), (6, 40)]), None);
         assert_eq!(of_other(&[(7, 0), (0, 0), (6, 40)]), Some(99));
+    }
+
+    #[test]
+    fn a_second_restore_finds_the_fork_of_the_first() {
+        let [first, second] =
+            [&[(7, 15), (6, 40)][..], &[(7, 15), (6, 45), (30, 50)]].map(|runs| origin("a", runs));
+        let note = origin("a", &[(7, 10), (20, 10), (40, 12)]).note_of(&first).runs[0];
+        let restored =
+            origin("a", &[(note.run, note.position), (6, 40), (7, 15), (20, 10), (40, 90)]);
+        assert_eq!(restored.fork_from(&second), Some(10));
+        assert_eq!(restored.fork_from(&origin("a", &[(7, 10), (20, 10), (40, 95)])), Some(90));
+    }
+
+    #[test]
+    fn a_second_loss_is_a_fork_too() {
+        let lost = Origin { complete: false, ..origin("a", &[(LOST, 0), (20, 5)]) };
+        assert_eq!(lost.fork_from(&origin("a", &[(LOST, 25), (6, 40)])), Some(0));
+    }
+
+    #[test]
+    fn a_group_s_calls_follow_even_a_store_that_has_stood_in_for_it() {
+        let group = Origin { members: vec![NodeId([1; 32])], ..origin("a", &[(7, 10)]) };
+        assert_eq!(group.fork_from(&origin("b", &[(7, 0), (6, 40)])), None);
     }
 }

@@ -57,6 +57,12 @@ impl Head {
                  them all, and may bring back some that have ended"
             ),
             Some(own) if own.id == target.id => Ok(Verdict::Import),
+            // They have lost the group's id with their logs.
+            Some(own)
+                if !target.complete && !own.members.is_empty() && own.members == target.members =>
+            {
+                Ok(Verdict::Import)
+            }
             // It may be the node's own, but cannot show that, so it completes nothing.
             None if !target.complete => Ok(Verdict::Import),
             _ if is_empty => Ok(Verdict::Import),

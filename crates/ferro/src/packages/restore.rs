@@ -10,14 +10,17 @@ use anyhow::ensure;
 use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::Origin;
 use ferro_rpc::client::Client;
-use ferro_rpc::info::NodeInfo;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use serde_json::json;
+use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use super::origin::{Head, Verdict};
-use super::transfer::{DIGITS_PER_BATCH, Failures, call_each, import};
+use super::transfer::{DIGITS_PER_BATCH, Failures, RETRY_PAUSE, call_each, import};
 use super::{list, progress};
+
+/// Each member must have the restore on its disk, and say so, before its group is complete.
+const COMPLETION_POLLS: usize = 15;
 
 /// An entry, or the count at the end.
 #[derive(Default, Deserialize)]
@@ -73,29 +76,39 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
     let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
     // What has been lost meanwhile may be some of these.
-    let now = list::<Target>(client, options).await?.store;
+    let now = list::<Target>(client, options.clone()).await?.store;
     let own = head.own_of(&store).filter(|_| store.runs.is_empty() || now.includes(&store));
-    if let Some(origin) = own.or(head.store.as_ref().filter(|other| other.id != store.id)) {
+    let other = head.store.clone().filter(|other| other.id != store.id);
+    if let Some(origin) = own.map(|own| store.note_of(own)).or(other) {
         let reply = call_each(client, "importpackage", &[[json!({"restored": origin})]]).await?;
         reply.into_iter().try_for_each(|reply| reply.parse::<IgnoredAny>().map(drop))?;
     }
     if merges && !is_empty {
         summary += ". Some that were bumped or abandoned since the backup may be back";
     }
-    // Only its group can make a member complete. `markcomplete` would give up on a silent member's commits.
-    let is_lone = async || {
-        client.call::<NodeInfo>("getgroupinfo", ()).await.is_ok_and(|info| info.group.is_none())
-    };
-    if !now.complete {
-        let is_marked = own.is_some_and(|own| own.complete)
-            && is_lone().await
-            && client.call::<()>("markcomplete", ()).await.is_ok();
-        if !is_marked {
-            summary +=
-                ". The node may still lack records: once it has all, call its `markcomplete`";
+    let is_complete = match &now.members[..] {
+        _ if now.complete => true,
+        [] => {
+            own.is_some_and(|own| own.complete)
+                && client.call::<()>("markcomplete", ()).await.is_ok()
         }
+        // That note completes the members. `markcomplete` would also give up on a silent one's commits.
+        _ => becomes_complete(client, options).await?,
+    };
+    if !is_complete {
+        summary += ". The node may still lack records: once it has all, call its `markcomplete`";
     }
     Ok(summary)
+}
+
+async fn becomes_complete(client: &Client, options: Value) -> anyhow::Result<bool> {
+    for _ in 0..COMPLETION_POLLS {
+        if list::<Target>(client, options.clone()).await?.store.complete {
+            return Ok(true);
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    Ok(false)
 }
 
 async fn import_all(

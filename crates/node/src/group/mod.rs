@@ -17,6 +17,7 @@ use rand::Rng;
 
 use self::barriers::Barriers;
 use self::links::MemberLinks;
+use crate::restored::restored_run;
 use crate::{CallId, Output, StorageError};
 
 /// After a failed read, a member leaves the lead to any sound one for this long.
@@ -44,6 +45,7 @@ pub(crate) struct Group {
     distrusted_until: Moment,
     /// Whether the log has had all of this member's own records, and so has whatever its store has lost.
     has_handed_in: bool,
+    me: NodeId,
     /// What an incomplete store had applied when it caught up.
     whole_at: Option<u64>,
 }
@@ -69,6 +71,7 @@ impl Group {
             has_offered: false,
             distrusted_until: now,
             has_handed_in: false,
+            me: me.id,
             whole_at: None,
         })
     }
@@ -161,9 +164,14 @@ impl Group {
         // While a group is being formed, a package or its ending may be at one member only.
         let can_confirm = self.member.leader().is_some() && self.member.is_log_complete();
         if can_confirm {
-            self.barriers.push(id, self.member.confirm(), reads_pool, now);
+            self.confirm(id, reads_pool, now);
         }
         can_confirm
+    }
+
+    /// Answers a call once this member has all that was committed before it.
+    pub(crate) fn confirm(&mut self, id: CallId, reads_pool: bool, now: Moment) {
+        self.barriers.push(id, self.member.confirm(), reads_pool, now);
     }
 
     pub(crate) fn handle_confirmed(&mut self, token: u64) {
@@ -184,8 +192,12 @@ impl Group {
 
     /// A member whose store was incomplete has started from nothing, so it is whole once it has caught up.
     pub(crate) fn has_completed(&mut self, saved: &Saved) -> bool {
+        let is_restored = || {
+            let names = [&self.me.0[..], &saved.store_id().0].map(restored_run);
+            self.member.runs().iter().any(|(run, _)| names.contains(run))
+        };
         saved.incomplete().is_some()
-            && self.has_handed_in
+            && (self.has_handed_in || is_restored())
             && self.member.is_caught_up()
             && *self.whole_at.get_or_insert(saved.applied().index) <= saved.applied_on_disk()
     }

@@ -82,9 +82,12 @@ impl Node {
     }
 
     pub(super) fn note_restored(&mut self, id: CallId, runs: &[(u64, u64)]) {
-        match self.group.as_mut().map(|group| group.member.note_restored(runs)) {
-            Some(Ok(())) => self.handle_read_barrier(id, false),
-            _ => self.reply(id, Reply::Saved(SavedReply::NotLeader)),
+        if let Some(group) = &mut self.group
+            && group.member.note_restored(runs).is_ok()
+        {
+            group.confirm(id, false, self.clock.now);
+        } else {
+            self.reply(id, Reply::Saved(SavedReply::NotLeader));
         }
     }
 

@@ -82,11 +82,13 @@ pub(super) fn admit(
             Ok(reply(Ok(verdict?.accepted)))
         }
         Then::Abandon => Ok(Reply::Abandoned(Ok(()))),
-        Then::Import { .. } => {
+        Then::Import { is_known, .. } => {
             // The ladder that it repeats may have climbed during the write.
             record_state.progress = imported_progress(*record_state, repeated, reconciler);
             let outcome = if record_state.is_superseded {
                 ImportOutcome::Superseded
+            } else if *is_known {
+                ImportOutcome::Known
             } else {
                 ImportOutcome::Saved
             };

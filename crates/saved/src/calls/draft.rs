@@ -58,6 +58,8 @@ pub(super) enum Then {
     Abandon,
     Import {
         is_settled: bool,
+        /// Whether it only saves again what is here.
+        is_known: bool,
         /// What goes on of it, if a later record supersedes it.
         parts: Vec<Body>,
     },
@@ -110,8 +112,9 @@ impl PendingRecord {
             draft.relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog))
         {
             let old = reconciler.records.read(old)?;
-            if draft.repeated(reconciler).is_some() {
-                draft.body.record.repeats_since = old.record.first_called_at();
+            if let Some(slot) = draft.repeated(reconciler) {
+                let catalog = &reconciler.records.catalog;
+                draft.body.record.repeat((&catalog[slot], &old.record), catalog);
             }
             keep_ancestors(&mut draft.body, &old);
             if keep_lighter(&mut draft.body.record, &old.record, cx) {
@@ -199,7 +202,7 @@ impl PendingRecord {
                 let (lost_after, is_remainder) = (0, false);
                 record =
                     Record { timestamp, seen, after, lost_after, ancestors, is_remainder, ..held };
-                record.fuse = None;
+                (record.fuse, record.is_imported) = (None, false);
                 limits::shed_excess(&mut record);
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;

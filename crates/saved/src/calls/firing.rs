@@ -58,7 +58,7 @@ impl Calls {
 
     /// The next in the one order of all calls.
     pub(crate) fn timestamp(&mut self, clock: Clock) -> Timestamp {
-        self.sequencer.timestamp(clock)
+        self.sequencer.timestamp(clock).max(self.floor)
     }
 }
 
@@ -229,7 +229,8 @@ fn save_and_offer(
         record_state.logged_rung = reconciler.records.catalog[slot].logged_rung;
         if let Some((fuse, held)) = body.record.fuse.as_mut().zip(held) {
             fuse.is_judged = held.is_of_a_call();
-            body.record.repeats_since = held.first_called_at();
+            let catalog = &reconciler.records.catalog;
+            body.record.repeat((&catalog[slot], &held), catalog);
         }
     }
     let records = &mut reconciler.records;

@@ -4,7 +4,7 @@
 //! came after it, since each is above those of the related records before it. One that has ended is saved too,
 //! idle, and ends what its call did. So the order of imports does not matter.
 //!
-//! The calls that were made here after the [fork](crate::transfer::Fork) come after it in any case.
+//! The calls that were made here after the [fork](crate::fork) have been [lifted](crate::lifting) above it by now.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,11 +22,12 @@ use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::context::Context;
 use crate::disk::format::{Body, EncodedTxs, RecordState, Serial};
 use crate::event::Ending;
+use crate::fork::{Fork, Lift};
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Terms};
 use crate::records::Records;
-use crate::transfer::{Import, call_index, is_made_here};
+use crate::transfer::Import;
 use crate::{Reply, StorageError};
 
 /// Which records came before and after one from a backup.
@@ -35,19 +36,12 @@ pub(super) fn survey(
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
-    let (records, index) = (&reconciler.records, fork.index_for(record.called_at(), cx.clock));
-    // A mere doubt about its clock is no reason to refuse a copy that asks for the same.
-    let is_harmless = |entry: &Entry, held: &Record| {
-        let are_live = entry.is_wanted() && !record_state.is_idle();
-        let are_alike = held.is_same(record) && held.deadline_height() == record.deadline_height();
-        fork.index.is_none() && are_live && are_alike
-    };
-    // One that cannot be read is left alone.
+    let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
+    let fork = fork.index_for(record.timestamp, catalog, cx.clock);
+    // A call that was being saved when the import came has not been lifted. One that cannot be read is left alone.
     let is_after_fork = |entry: &Entry| {
-        entry.index() > index
-            && kin(entry, record, records).is_none_or(|held| {
-                call_index(entry, &held, &records.catalog) > index && !is_harmless(entry, &held)
-            })
+        catalog.is_made_after(fork, entry)
+            && kin(entry, record, records).is_none_or(|held| held.call_index(entry, catalog) > fork)
     };
     survey_beside((record, *record_state), &is_after_fork, reconciler, cx)
 }
@@ -156,11 +150,15 @@ pub(super) fn draft(
 ) -> Result<PendingRecord, Stop> {
     let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
     let stop = |outcome| Err(Reply::Imported(outcome).into());
+    if let Fork::Lift(lift) = fork {
+        let lifted = survey.copy.map(|copy| lifted(copy, lift, reconciler, cx)).transpose()?;
+        return lifted.flatten().map_or_else(|| stop(ImportOutcome::Known), Ok);
+    }
     if let Some(outcome) = needless(&body.record, survey, catalog) {
-        let copy = survey.copy.filter(|copy| !is_parked && catalog[*copy].is_wanted());
-        let fork = fork.index_for(body.record.called_at(), cx.clock);
-        let mended = copy.map(|copy| mend((&body, fork), copy, reconciler, cx)).transpose()?;
-        return mended.flatten().map_or_else(|| stop(outcome), Ok);
+        let import = Import { body, record_state, fork };
+        let copy = survey.copy.filter(|_| !is_parked && survey.is_copy_later);
+        let merged = copy.map(|copy| merge((&import, survey), copy, reconciler, cx)).transpose()?;
+        return merged.flatten().map_or_else(|| stop(outcome), Ok);
     }
     body.record.is_imported = !catalog.is_of_member();
     let (ending, parts) = survey.ending(&body, reconciler, cx)?.unzip();
@@ -182,21 +180,66 @@ pub(super) fn draft(
     if let Some(copy) = survey.copy {
         take_over(&mut body, copy, records, cx)?;
     }
-    let then = Then::Import { is_settled: state.settled_height().is_some(), parts };
+    let then =
+        Then::Import { is_settled: state.settled_height().is_some(), is_known: false, parts };
     let mut draft = PendingRecord { body, record_state, relations, then, needs_blocks: false };
     draft.record_state.progress =
         imported_progress(record_state, draft.repeated(reconciler), reconciler);
     Ok(draft)
 }
 
-/// Saves a later `copy` again if only `import` has some of its ancestors, or shows that it was right to fire.
-fn mend(
-    (import, fork): (&Body, u64),
+/// `None` if a later call has changed that stamp.
+fn lifted(
+    copy: RecordSlot,
+    lift: Lift,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Option<PendingRecord>, StorageError> {
+    let mut held = reconciler.records.read(copy)?;
+    Ok(lift.apply(&mut held.record).then(|| saved_again((copy, held), true, reconciler, cx)))
+}
+
+/// A later `copy` takes an import's place, and undoes nothing else of its call. So that copy is saved again if the
+/// import ends other records, has more ancestors, makes it a repeat, or shows that it was right to fire.
+fn merge(
+    (Import { body: import, record_state, fork }, survey): (&Import, &Survey),
     copy: RecordSlot,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Option<PendingRecord>, StorageError> {
-    let (records, held) = (&reconciler.records, reconciler.records.read(copy)?);
+    let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
+    let (entry, mut held) = (&catalog[copy], records.read(copy)?);
+    let fork = fork.index_for(import.record.timestamp, catalog, cx.clock);
+    let has_grown = entry.is_wanted() && add_ancestors(&mut held, import, records);
+    let (record, earlier) = (&mut held.record, &import.record);
+    let is_repeat = !record_state.is_idle()
+        && survey.ended_by.is_none_or(|by| by == copy)
+        && entry.kind != RecordKind::Abandonment
+        && !record.is_remainder
+        && (record.is_of_a_call() || earlier.is_of_a_call())
+        && earlier.first_called_at() < record.first_called_at()
+        && record.first_call_index(entry, catalog) > fork;
+    if is_repeat {
+        (record.repeats_since, record.first_index) = (earlier.first_called_at(), 0);
+        record.fuse.iter_mut().for_each(|fuse| fuse.is_judged = true);
+    }
+    let is_borne_out = entry.is_wanted()
+        && catalog.is_made_here(entry)
+        && record.fuse.as_ref().is_some_and(|fuse| fuse.funding.is_some())
+        && record.called_at() == earlier.called_at();
+    if !has_grown && !is_repeat && !is_borne_out && survey.ends.is_empty() {
+        return Ok(None);
+    }
+    // Its new index must not make it a call after the fork.
+    if is_borne_out || record.fuse.is_none() && entry.index() <= fork {
+        (record.after, record.is_imported) = (None, !catalog.is_of_member());
+    }
+    let draft = saved_again((copy, held), !has_grown && !is_borne_out, reconciler, cx);
+    Ok(Some(PendingRecord { relations: survey.relations(catalog), ..draft }))
+}
+
+/// Gives `held` the ancestors that only `import` has, if they fit. Returns whether it has.
+fn add_ancestors(held: &mut Body, import: &Body, records: &Records) -> bool {
     let is_new =
         |tx: &Tx| held.record.find(&tx.txid()).or(records.shared.get(&tx.txid())).is_none();
     let mut confirmed = held.confirmed_ancestors.decode();
@@ -209,29 +252,28 @@ fn mend(
     let ancestors = held.record.ancestors.iter().chain(added).cloned().collect();
     let mut record = Record { ancestors, is_verified: false, ..held.record.clone() };
     if !shed_excess(&mut record).is_empty() || record.ancestors.len() + confirmed.len() == count {
-        (record, confirmed) = (held.record.clone(), held.confirmed_ancestors.decode());
+        return false;
     }
-    let is_borne_out = is_made_here(&record, &records.catalog)
-        && record.fuse.as_ref().is_some_and(|fuse| fuse.funding.is_some())
-        && record.called_at() == import.record.called_at();
-    if record.ancestors.len() + confirmed.len() == count && !is_borne_out {
-        return Ok(None);
-    }
-    // Its new index must not make it a call after the fork.
-    if is_borne_out || record.fuse.is_none() && records.catalog[copy].index() <= fork {
-        (record.after, record.is_imported) = (None, !records.catalog.is_of_member());
-    }
-    let is_settled = records.catalog[copy].state.settled_height().is_some();
-    Ok(Some(PendingRecord {
-        body: Body::new(record, EncodedTxs::new(&confirmed)),
-        record_state: reconciler.record_state(copy, cx.chain),
-        relations: Relations {
-            repeats: Some(Handle::of(copy, &records.catalog)),
-            ends: Vec::new(),
-        },
-        then: Then::Import { is_settled, parts: Vec::new() },
+    *held = Body::new(record, EncodedTxs::new(&confirmed));
+    true
+}
+
+/// Puts `body` in the place of the record in `slot`, whose state it keeps.
+fn saved_again(
+    (slot, body): (RecordSlot, Body),
+    is_known: bool,
+    reconciler: &Reconciler,
+    cx: &Context<'_>,
+) -> PendingRecord {
+    let catalog = &reconciler.records.catalog;
+    let is_settled = catalog[slot].state.settled_height().is_some();
+    PendingRecord {
+        body: Body::new(body.record, body.confirmed_ancestors),
+        record_state: reconciler.record_state(slot, cx.chain),
+        relations: Relations { repeats: Some(Handle::of(slot, catalog)), ends: Vec::new() },
+        then: Then::Import { is_settled, is_known, parts: Vec::new() },
         needs_blocks: false,
-    }))
+    }
 }
 
 /// Gives a record that no pool has judged all that is worth keeping of the copy whose place it takes.

@@ -42,7 +42,7 @@ use ferro_wire::Moment;
 use super::checks::{Checks, Owner};
 use super::context::{ClientPackage, Context};
 use super::reconciler::Reconciler;
-use super::record::Submitter;
+use super::record::{Submitter, Timestamp};
 use super::settings::SavedSettings;
 use crate::{CallId, Reply, StorageError};
 use direct::{Direct, Saving};
@@ -72,6 +72,8 @@ pub(super) struct Calls {
     direct: Direct,
     member: Member,
     sequencer: Sequencer,
+    /// The least stamp of a call, while imports are on their way that it cannot yet rise above.
+    pub(super) floor: Timestamp,
 }
 
 /// A call, with what says where it stands among the others.
@@ -113,6 +115,7 @@ impl Calls {
             direct: Direct::default(),
             member: Member::new(settings.is_member),
             sequencer: Sequencer::default(),
+            floor: Timestamp::default(),
         }
     }
 
@@ -141,6 +144,7 @@ impl Calls {
         }
         let paired = self.pairing(submitter).pair(id, request.clone(), cx.chain, cx.clock.now);
         let mut footprint = self.footprint(&paired.request);
+        let least_stamp = least_stamp.max(self.floor);
         let mut position = self.sequencer.position(routing, batch, least_stamp, cx.clock);
         position.premise = premise.map(|premise| *premise);
         if position.is_parked() && cx.log.is_some() {

@@ -23,8 +23,11 @@ pub(crate) struct Entry {
     pub(crate) submitter: Submitter,
     pub(crate) is_remainder: bool,
     pub(crate) was_armed: bool,
-    /// Whether a call to this node's group made it. It is then later than any import.
+    pub(crate) has_ancestors: bool,
+    /// Whether a call to this node's group made it.
     pub(crate) is_of_group: bool,
+    /// See [`Record::is_imported`].
+    pub(crate) is_imported: bool,
     /// Whether a group's member has it from a call that may never be committed.
     pub(crate) is_in_doubt: bool,
     /// See [`RecordState::logged_rung`].
@@ -82,7 +85,9 @@ impl Entry {
             submitter: record.submitter,
             is_remainder: record.is_remainder,
             was_armed: record.fuse.is_some(),
+            has_ancestors: !record.ancestors.is_empty(),
             is_of_group: record.after.is_some(),
+            is_imported: record.is_imported,
             is_in_doubt: record.after.is_some() && !serial.is_logged() && record.is_of_a_call(),
             logged_rung: 0,
             state: State::Unjudged,

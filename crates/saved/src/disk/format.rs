@@ -290,7 +290,10 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     extend(tag::WHOLE, whole.is_some(), &|value| whole.iter().for_each(|id| _ = value.u64(id.0)));
     extend(tag::IMPORTED, record.is_imported, &|_| {});
     let Timestamp(since) = record.repeats_since;
-    extend(tag::REPEATS_SINCE, since > 0, &|value| _ = value.u64(since));
+    extend(tag::REPEATS_SINCE, since > 0, &|value| {
+        value.u64(since);
+        (record.first_index > 0).then(|| value.varint(record.first_index));
+    });
     if let Some(fuse) = &record.fuse {
         extend(tag::FUSE, true, &|value| {
             let CountStart { parents, least_height, locked_height } = &fuse.start;
@@ -323,7 +326,10 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::REMAINDER => record.is_remainder = true,
             tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),
             tag::WHOLE => record.whole = Some(PackageId(value.u64()?)),
-            tag::REPEATS_SINCE => record.repeats_since = Timestamp(value.u64()?),
+            tag::REPEATS_SINCE => {
+                record.repeats_since = Timestamp(value.u64()?);
+                record.first_index = if len > size_of::<u64>() { value.varint()? } else { 0 };
+            }
             tag::PREMISE => {
                 let coin = read_coin(&mut value)?;
                 record.premise = Some(Box::new(Premise { coin, spender: value.txid()? }));

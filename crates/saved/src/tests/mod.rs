@@ -183,7 +183,11 @@ impl Rig {
     /// Waits until all is done.
     fn reply(&mut self, call: CallId) -> Reply {
         if self.log.is_some() {
-            self.commit()
+            // An import first takes an entry for each stamp that is in its way.
+            while !self.saved.lifting.is_idle() {
+                self.commit();
+            }
+            self.commit();
         } else {
             self.settle()
         }

@@ -40,7 +40,6 @@ fn a_restore_never_offers_the_remainder_of_a_record_that_it_finds_abandoned() {
 }
 
 #[test]
-#[should_panic(expected = "known bug backup-at-a-bump-offers-the-beaten-parent")]
 fn a_backup_at_the_reply_to_a_bump_offers_no_beaten_parent() {
     let [parent, bump] = [2_000, 30_000].map(|fee_sat| spend(&[coin(0)], fee_sat).build());
     let child = spend(&[Utxo::of(&parent, 0)], 20_000).build();
@@ -53,6 +52,5 @@ fn a_backup_at_the_reply_to_a_bump_offers_no_beaten_parent() {
     new.restart();
     new.settle();
     assert!(new.state(&child).is_some());
-    let is_offered = new.pool.contains(&parent.txid());
-    assert!(!is_offered, "known bug backup-at-a-bump-offers-the-beaten-parent");
+    assert!(!new.pool.contains(&parent.txid()));
 }

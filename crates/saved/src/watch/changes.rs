@@ -87,6 +87,12 @@ impl Changes {
         under_way.chain(&self.waiting).any(|call| call.id.is_none())
     }
 
+    pub fn has_call_under_way(&self) -> bool {
+        self.under_way.as_ref().is_some_and(|change| {
+            change.calls.iter().any(|call| call.change.source == Source::Call)
+        })
+    }
+
     /// Whether a record with this transaction is on its way into the table.
     pub fn arms(&self, txid: Txid) -> bool {
         self.under_way.as_ref().is_some_and(|change| change.txids.contains(&txid))

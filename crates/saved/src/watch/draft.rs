@@ -13,10 +13,7 @@ use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, 
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, read};
 use crate::context::Context;
-use crate::record::{Record, RecordKind, Terms};
 use crate::records::Records;
-use crate::supersede::supersedes;
-use crate::transfer::call_index;
 use crate::{Ending, ImportOutcome, Reply, SavedSettings, StorageError, Timestamp};
 
 /// About 2 ms of the main loop at each member. An armed record counts as its size in such rows.
@@ -153,6 +150,13 @@ impl<'a> PendingEntry<'a> {
                     }
                     true
                 }),
+                Step::Lift(slot, lift) => self.row_in(slot).map(|row| {
+                    if let Some(row) = row.filter(|row| row.stamp == lift.from) {
+                        self.take_room(&row.item);
+                        self.entry.rows.push((slot, Some(Row { stamp: lift.to, ..row })));
+                    }
+                    true
+                }),
             };
             if is_timely != Ok(true) {
                 self.entry.rows.truncate(before.0);
@@ -208,8 +212,7 @@ impl<'a> PendingEntry<'a> {
         tombstones.retain(|(slot, _)| !self.table.is_own(*slot));
         // A copy without a stamp is from a release before the one that has written these rows.
         let is_copy = change.source == Source::Copy;
-        let fork = change.fork.index_for(stamp.unwrap_or_default(), self.clock);
-        let outranks = |row: &Row, stamp| Some(row.stamp) >= stamp || row.call_index() > fork;
+        let outranks = |row: &Row, stamp| Some(row.stamp) >= stamp;
         if is_copy
             && (tombstones.iter().any(|(_, row)| outranks(row, stamp))
                 || stamp.is_none() && self.has_fired(&item)?)
@@ -219,18 +222,9 @@ impl<'a> PendingEntry<'a> {
             }
             return Ok(true);
         }
-        // It follows the records of its own backup, but must yield to the rows of any later one.
         if is_copy && stamp.is_none() {
-            stamp = Some(self.stamp_from(Timestamp(1), &item));
+            stamp = Some(item.stamp_before(change.fork, &self.records.catalog, self.clock));
             item = copy.as_ref().map_or(item, |(_, held)| held.item.clone());
-        }
-        if let Some(armed) = item.armed().filter(|_| is_copy && fork < self.entry.judged_at) {
-            stamp = self
-                .first_ending(armed, fork)?
-                .map(Timestamp::previous)
-                .into_iter()
-                .chain(stamp)
-                .min();
         }
         let earlier = copy.as_ref().and_then(|(_, old)| old.item.armed());
         let is_repeat =
@@ -280,31 +274,6 @@ impl<'a> PendingEntry<'a> {
         Ok(false)
     }
 
-    /// The lowest stamp of the calls after `fork` that end an imported row. It must be dated before that.
-    fn first_ending(&self, armed: &Armed, fork: u64) -> Result<Option<Timestamp>, StorageError> {
-        let Ok(arming) = armed.open() else { return Ok(None) };
-        let terms = Terms::of_children(&arming.ladder.unwrap_or_default().0, 0);
-        let record = Record::new(Timestamp(0), terms, arming.txs.into());
-        let (catalog, mut stamps) = (&self.records.catalog, Vec::new());
-        let kin = record.subjects().flat_map(|subject| catalog.find(subject));
-        let kin = kin.filter(|(_, entry)| catalog.is_committed(entry) && entry.index() > fork);
-        for slot in BTreeSet::from_iter(kin.map(|(slot, _)| slot)) {
-            let later = self.records.get(slot)?;
-            let value_sat = |coin: &_| Some(self.chain.coin(coin)?.value_sat);
-            let ends = match later.kind() {
-                RecordKind::Abandonment => later.names().any(|txid| armed.txids.contains(&txid)),
-                _ => {
-                    later.may_end_armed(&record, &armed.awaited)
-                        && supersedes(&later, &record, value_sat)
-                }
-            };
-            if ends && call_index(&catalog[slot], &later, catalog) > fork {
-                stamps.push(later.first_called_at());
-            }
-        }
-        Ok(stamps.into_iter().min())
-    }
-
     /// An arming comes after every record that shares a txid or a coin with it.
     fn stamp_from(&self, earliest: Timestamp, item: &Item) -> Timestamp {
         let armed = item.armed().filter(|_| self.records.catalog.highest_timestamp() >= earliest);
@@ -321,8 +290,7 @@ impl<'a> PendingEntry<'a> {
     ) -> (Slot, u64) {
         let (slot, old) = copy.unzip();
         let slot = slot.or_else(|| self.gaps.next()).expect("the gaps have no end");
-        let bytes = item.armed().map_or(0, Armed::disk_bytes);
-        self.room = self.room.saturating_sub(bytes / ROW_BYTES);
+        let bytes = self.take_room(&item);
         if old.is_none() {
             self.watched += usize::from(item.watched().is_some());
             self.armed_bytes += bytes;
@@ -335,6 +303,13 @@ impl<'a> PendingEntry<'a> {
         (slot, serial)
     }
 
+    /// Returns what an item takes of the armed records' quota.
+    fn take_room(&mut self, item: &Item) -> u64 {
+        let bytes = item.armed().map_or(0, Armed::disk_bytes);
+        self.room = self.room.saturating_sub(bytes / ROW_BYTES);
+        bytes
+    }
+
     /// Removes the rows that a tombstone ends, and then adds that, even if there are none: a failed write, a lost
     /// file or a backup may have some. Returns false if the call is late.
     ///
@@ -345,7 +320,7 @@ impl<'a> PendingEntry<'a> {
         after: Option<u64>,
         change: &mut WatchChange,
     ) -> Result<bool, StorageError> {
-        let mut tombstone = Stamped(Item::Tombstone(removal), stamp);
+        let tombstone = Stamped(Item::Tombstone(removal), stamp);
         let (mut rows, next) = match removal {
             Removal::Channel(funding) => {
                 let slot = self.table.channel(funding, change.progress.0).next();
@@ -358,9 +333,6 @@ impl<'a> PendingEntry<'a> {
             let is_below = stamp.is_none_or(|stamp| row.stamp <= stamp);
             is_below && removal.covers(&row.item) && !self.table.is_own(*slot)
         });
-        let fork = change.fork.index_for(stamp.unwrap_or_default(), self.clock);
-        let spared = rows.extract_if(.., |(_, row)| row.call_index() > fork);
-        change.spared = spared.map(|(_, row)| row.stamp).chain(change.spared).min();
         // A tombstone is as large as its watch, so it would give a full disk nothing back. A watch that returns
         // sends nothing. A group must have it, for its other members' disks.
         let saves_room = matches!(removal, Removal::Watch(_))
@@ -387,8 +359,6 @@ impl<'a> PendingEntry<'a> {
             change.steps.push_front(Step::Add(tombstone, None));
             return Ok(true);
         }
-        // It must not end those at a start, or in the next restore.
-        tombstone.1 = change.spared.take().map(Timestamp::previous).or(stamp);
         if !saves_room {
             self.put((tombstone, None), None, change)?;
         }

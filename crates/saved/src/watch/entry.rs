@@ -144,7 +144,9 @@ impl Entry {
         store: &mut Store,
         chain: &dyn ChainView,
     ) {
-        // Memory has nothing of a row that a watch's new stamp would change.
+        let stamps = self.rows.iter().filter_map(|(_, row)| Some(row.as_ref()?.stamp));
+        table.highest_stamp = stamps.fold(table.highest_stamp, Timestamp::max);
+        // Memory has nothing else of a row that a new stamp would change.
         self.rows.retain(|(slot, row)| {
             let both = replaced.get(slot).zip(row.as_ref());
             !both.is_some_and(|(old, new)| (old.serial, &old.item) == (new.serial, &new.item))

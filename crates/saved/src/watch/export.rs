@@ -1,10 +1,7 @@
 //! The table in a backup, as records that `importpackage` takes like any other: one for each armed row, and one
 //! for each thousand outpoints or tombstones. Each row keeps its stamp.
 
-use std::collections::BTreeSet;
-
-use ferro_chain::{OutPoint, Tx};
-use ferro_pool::blockers::Subject;
+use ferro_chain::OutPoint;
 use ferro_wire::WireError;
 
 use super::Watcher;
@@ -13,9 +10,8 @@ use super::codec::{Codec, VERSION};
 use super::request::WatchChange;
 use super::row::{Finding, Item, Key, Removal, Row, Stamped};
 use super::slots::{Slot, SlotSet};
-use super::table::{Table, decode, missing, read};
+use super::table::{Table, decode, missing};
 use crate::disk::Store;
-use crate::record::Record;
 use crate::transfer::{sealed, unsealed};
 use crate::{StorageError, Timestamp};
 
@@ -93,18 +89,6 @@ impl WatchSnapshot {
 }
 
 impl Watcher {
-    /// The lowest stamp of the rows that calls after `fork` have armed, and that `record` might end.
-    pub fn armed_after(&self, fork: u64, record: &Record, store: &Store) -> Option<Timestamp> {
-        let (table, coins) = (&self.table, || record.submitted_txs().flat_map(Tx::outpoints));
-        let txids = record.names().chain(coins().map(|coin| coin.txid));
-        let named = txids.flat_map(|txid| table.index.find(Subject::Tx(txid))).map(Slot);
-        let kin = named.chain(coins().flat_map(|coin| table.listeners_of(Subject::Coin(coin))));
-        let kin = kin.filter(|slot| table.armed.contains(*slot) && !table.is_own(*slot));
-        let row = |slot| read::<Row>(Key::Row(slot), store).ok().flatten();
-        let rows = BTreeSet::from_iter(kin).into_iter().filter_map(row);
-        rows.filter(|row| row.call_index() > fork).map(|row| row.stamp).min()
-    }
-
     /// Whether it was a call to this node or its group that left this tombstone of a channel.
     pub fn has_disarmed(
         &self,

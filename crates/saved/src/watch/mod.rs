@@ -5,11 +5,11 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
+//! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`], [`ties`] | What a row and a finding are, and their bytes. |
 //! | [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
+//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`lifting`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
 //! | [`deadline`], [`waking`], [`unapplied`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
@@ -22,6 +22,7 @@ mod deadline;
 mod draft;
 mod entry;
 mod export;
+mod lifting;
 mod listing;
 mod order;
 mod request;
@@ -32,6 +33,7 @@ mod search;
 mod slots;
 mod spend;
 mod table;
+mod ties;
 mod unapplied;
 mod waking;
 
@@ -57,6 +59,7 @@ use codec::{Codec, VERSION};
 use entry::{Entry, Removals};
 pub use export::WatchExport;
 pub(super) use export::WatchSnapshot;
+pub(super) use lifting::RowHandle;
 pub use listing::{SpendCursor, SpendPage};
 pub use request::{WatchChange, WatchLimit};
 pub(super) use row::KEYS;

@@ -7,8 +7,8 @@ use ferro_chain::{OutPoint, Txid};
 use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
+use crate::fork::{Fork, Lift};
 use crate::record::Premise;
-use crate::transfer::Fork;
 use crate::{Ending, ImportOutcome, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
@@ -24,8 +24,6 @@ pub struct WatchChange {
     pub(crate) fork: Fork,
     /// For the tombstone that is next: where its channel's rows go on, and the latest stamp that it has ended.
     pub(super) progress: (Slot, Timestamp),
-    /// The lowest stamp of the later calls that it has spared, though its own is no lower.
-    pub(super) spared: Option<Timestamp>,
     /// What has become of copies so far.
     pub(super) outcome: ImportOutcome,
 }
@@ -46,6 +44,8 @@ pub(super) enum Step {
     Add(Stamped, Option<Box<Finding>>),
     /// Removes the row in this slot, if it still has this serial. Without an ending, nobody is told.
     End { slot: Slot, serial: u64, ending: Option<Ending> },
+    /// Raises the stamp of the row in this slot, if it still has the old one.
+    Lift(Slot, Lift),
 }
 
 /// A limit that a call would exceed.
@@ -94,7 +94,7 @@ impl WatchChange {
 
     /// Says that this node's calls with a higher index came after the backup that these rows are from.
     pub fn forked_at(self, index: Option<u64>) -> Self {
-        Self { fork: Fork { index }, ..self }
+        Self { fork: index.map_or(Fork::Unknown, Fork::At), ..self }
     }
 
     /// The channels whose tombstones it brings from a backup, with the stamps of those.
@@ -119,17 +119,8 @@ impl WatchChange {
     }
 
     pub(super) fn of(source: Source, steps: impl IntoIterator<Item = Step>) -> Self {
-        let (steps, (disarmed, progress, spared)) =
-            (steps.into_iter().collect(), Default::default());
-        Self {
-            steps,
-            disarmed,
-            source,
-            fork: Fork::NONE,
-            progress,
-            spared,
-            outcome: ImportOutcome::Known,
-        }
+        let (steps, (disarmed, progress)) = (steps.into_iter().collect(), Default::default());
+        Self { steps, disarmed, source, fork: Fork::NONE, progress, outcome: ImportOutcome::Known }
     }
 
     pub(crate) fn is_of_channel(&self) -> bool {

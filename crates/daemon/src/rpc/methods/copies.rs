@@ -57,7 +57,7 @@ pub(super) const METHODS: &[Method] = &[
         )],
         result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
-                 total, unreadable?, store?: {id, position, complete, runs?}}`. `id` is the same on every \
+                 total, unreadable?, store?: {id, position, complete, runs?, members?}}`. `id` is the same on every \
                  node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `watches` or \
                  `removals`. \
                  `state` is as in `getpackagestatus`, or `abandoned` or `superseded`. `feerate` is \
@@ -83,7 +83,8 @@ pub(super) const METHODS: &[Method] = &[
             Kind::Object,
             "an entry of `listpackages`, or only its `record`. After all of a snapshot's entries, \
              `{restored: store}` tells the node that it has had them. With `fork: POSITION` in an \
-             entry, the calls that this store took after that position count as later than it",
+             entry, the calls that this store took after that position count as later than it. \
+             Without it, all of a group's do",
         )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
                  `superseded` if it has a later package that ends it, or `buried` if it has ended \

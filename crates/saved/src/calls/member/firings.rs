@@ -11,8 +11,8 @@ use super::log;
 use crate::Import;
 use crate::calls::Calls;
 use crate::context::Context;
+use crate::fork::Fork;
 use crate::reconciler::Reconciler;
-use crate::transfer::Fork;
 
 impl Calls {
     /// Proposes the fired records that have any of these subjects. Returns whether one is on its way to the log.

@@ -26,9 +26,9 @@ use crate::catalog::{Entry, RecordSlot};
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
+use crate::fork::Fork;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
-use crate::transfer::Fork;
 use crate::{CallId, Import, Reply, StorageError};
 
 /// One request has at most this many records, and so many take the pace: 12,800 a second.

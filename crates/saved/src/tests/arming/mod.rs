@@ -3,9 +3,11 @@
 mod deadlines;
 mod endings;
 mod forks;
+mod lifts;
 mod losses;
 mod orders;
 mod repeats;
+mod restoring;
 mod stamps;
 
 use super::calls::lone;

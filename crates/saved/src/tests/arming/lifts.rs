@@ -1,0 +1,136 @@
+//! What a restore leaves must hold in the next backup, and against whatever fires later.
+
+use super::forks::submitted;
+use super::*;
+use crate::ImportOutcome;
+use crate::disk::format::Body;
+use crate::record::{Record, Terms};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn import(bytes: &[u8], fork: u64) -> Request {
+    Request::Import(Box::new(Import::decode(bytes).unwrap().forked_at(Some(fork))))
+}
+
+fn payment(fee_sat: u64) -> TxBuilder {
+    spend(&[coin(1)], fee_sat)
+}
+
+#[test]
+fn an_abandoned_bump_still_ends_the_armed_record_on_an_old_disk() {
+    let (mut home, mut old, bump) = (rig(), rig(), justice(9_500).build());
+    [&mut home, &mut old].into_iter().for_each(|rig| rig.arm(ladder(justice, 9)));
+    home.submit(&[&cheat(), &bump]).unwrap();
+    home.answer(Request::Abandon(bump.txid()));
+    old.now = home.now;
+    old.restore(&home.backup());
+    assert_eq!(old.rows(), (0, 0));
+}
+
+#[test]
+fn a_bump_that_has_been_armed_since_still_ends_what_it_had() {
+    let (mut home, mut old, tx) = (rig(), rig(), justice(9_500).build());
+    for rig in [&mut home, &mut old] {
+        rig.mine_the_cheat();
+        rig.answer(lone(&tx));
+    }
+    home.answer(submitted(ladder(justice, 0), 500));
+    old.now = home.now;
+    old.arm(ladder(justice, 90));
+    assert_eq!(old.import(&home.backup()[0]), ImportOutcome::Known);
+    old.restart();
+    assert_eq!(old.state(&tx), None);
+}
+
+#[test]
+fn a_kill_after_any_write_of_a_restore_leaves_the_order_for_the_next_backup() {
+    let [first, cheap, dear] = [1_000, 5_500, 7_500].map(|fee_sat| payment(fee_sat).build());
+    let mut fast = Rig { skew: 60 * MINUTE, ..rig() };
+    fast.answer(submitted(ladder(payment, 0), 500));
+    for writes in 0..6 {
+        let mut new = rig();
+        [&cheap, &dear, &dear].into_iter().for_each(|tx| _ = new.answer(lone(tx)));
+        new.call(import(&fast.backup()[0], 0));
+        for _ in 0..writes {
+            new.with(Saved::handle_timeout);
+            new.sync();
+        }
+        new.restart();
+        let stamps = BTreeMap::from_iter(new.summary().into_iter().map(|it| (it.1, it.2)));
+        assert_eq!(stamps.last_key_value().map(|(_, is_wanted)| *is_wanted), Some(true));
+        new.restore_at(Some(0), &fast.backup());
+        let mut next = rig();
+        next.restore(&new.backup());
+        assert_eq!([&first, &cheap, &dear].map(|tx| next.state(tx)), [None, None, Some(Pooled)]);
+    }
+}
+
+#[test]
+fn an_import_whose_lift_cannot_be_written_fails_and_ends_nothing() {
+    let (mut fast, mut new, tx) = (Rig { skew: MINUTE, ..rig() }, rig(), payment(900).build());
+    fast.answer_after(0, Request::Abandon(tx.txid()));
+    new.answer(lone(&tx));
+    new.is_disk_full = true;
+    assert!(matches!(new.answer(import(&fast.backup()[0], 0)), Reply::StorageFailed(_)));
+    assert_eq!(new.state(&tx), Some(Pooled));
+}
+
+#[test]
+fn a_call_does_not_overtake_a_waiting_import_of_its_batch() {
+    let (mut fast, mut new) = (Rig { skew: MINUTE, ..rig() }, rig());
+    let [own, imported] = [900, 5_000].map(|fee_sat| payment(fee_sat).build());
+    fast.answer(lone(&imported));
+    new.answer(lone(&own));
+    for request in [import(&fast.backup()[0], 0), Request::Abandon(imported.txid())] {
+        new.call_in(Sequence { batch: Some(crate::BatchId(1)), ..Sequence::default() }, request);
+    }
+    new.settle();
+    assert_eq!([&own, &imported].map(|tx| new.state(tx).is_some()), [true, false]);
+}
+
+#[test]
+fn in_a_group_every_call_is_later_than_an_import_from_elsewhere() {
+    let (kept, ended) = (payment(900).build(), spend(&[coin(2)], 900).build());
+    let (mut group, armed) = (Rig::leader(), justice(2_000).build());
+    [&kept, &ended].into_iter().for_each(|tx| _ = group.answer(lone(tx)));
+    group.answer(Request::Abandon(ended.txid()));
+    group.arm(package(&armed));
+    let mut other = Rig { now: group.now + MINUTE, ..rig() };
+    [&kept, &ended].into_iter().for_each(|tx| _ = other.answer(lone(tx)));
+    other.answer(Request::Abandon(kept.txid()));
+    other.change(disarm());
+    group.now = other.now + MINUTE;
+    group.restore(&other.backup());
+    let mut next = Rig { now: group.now, ..rig() };
+    next.restore(&group.backup());
+    for mut rig in [group, next] {
+        let states = [&kept, &ended, &armed].map(|tx| rig.state(tx));
+        assert_eq!(states, [Some(Pooled), None, Some(Armed)]);
+    }
+}
+
+#[test]
+fn a_package_that_is_sent_again_after_a_loss_ends_no_armed_record_of_the_backup() {
+    let (sweep, tx) = (|fee_sat| payment(fee_sat).lock_time(9), payment(5_500).build());
+    let mut home = rig();
+    home.answer(lone(&tx));
+    home.arm(ladder(sweep, 50));
+    for mut new in lone_and_leader() {
+        new.now = home.now;
+        new.answer(lone(&tx));
+        new.restore_at(Some(0), &home.backup());
+        assert_eq!(new.state(&sweep(1_000).build()), Some(Armed));
+    }
+}
+
+#[test]
+fn a_repeat_is_read_with_or_without_the_index_of_its_first_call() {
+    for (first_index, tail) in [(0, &[11, 8, 5, 0, 0, 0, 0, 0, 0, 0, 0][..]), (7, &[7, 0])] {
+        let record = Record::new(Timestamp(9), Terms::Payment, [payment(900).build()].into());
+        let record = Record { repeats_since: Timestamp(5), first_index, ..record };
+        let bytes = Body::new(record, Default::default()).encode();
+        assert!(bytes.ends_with(tail));
+        let read = Body::decode(&bytes).unwrap().record;
+        assert_eq!((read.repeats_since, read.first_index), (Timestamp(5), first_index));
+    }
+}

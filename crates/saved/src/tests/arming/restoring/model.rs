@@ -1,0 +1,152 @@
+//! What one node would hold that had got every acknowledged call, and had lost nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Something to save, with its lowest and its highest fee.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Thing {
+    /// It spends the cheat's output.
+    Justice(u64),
+    /// It spends the fee coin too.
+    Funded(u64),
+    /// It spends only the fee coin.
+    Payment(u64),
+    /// Its rungs are justices.
+    Ladder(u64, u64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Call {
+    /// With the cheat as its parent, which makes it another record, or without.
+    Submit(Thing, bool),
+    Arm(Thing),
+    Abandon(Thing),
+    Disarm,
+    Watch(bool),
+    /// No call: the cheat confirms.
+    Cheat,
+    /// No call: the cheat is in the pool or the chain.
+    Parent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum State {
+    /// Since this call.
+    Armed(usize),
+    /// Since this call, which any others have only repeated.
+    Saved(usize),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Model {
+    things: BTreeMap<(Thing, bool), State>,
+    pub is_watched: bool,
+}
+
+impl Thing {
+    /// The cheat's output is bit 0, and the fee coin bit 1.
+    fn coins(self) -> u8 {
+        match self {
+            Self::Justice(_) | Self::Ladder(..) => 1,
+            Self::Payment(_) => 2,
+            Self::Funded(_) => 3,
+        }
+    }
+
+    pub fn fees_sat(self) -> (u64, u64) {
+        match self {
+            Self::Justice(fee) | Self::Funded(fee) | Self::Payment(fee) => (fee, fee),
+            Self::Ladder(lowest, highest) => (lowest, highest),
+        }
+    }
+
+    /// A payment from an armed record's fee coin is only a rival.
+    fn bumps(self, armed: Self) -> bool {
+        self.beats(armed) && !matches!(self, Self::Payment(_))
+    }
+
+    fn beats(self, earlier: Self) -> bool {
+        self != earlier
+            && self.coins() & !earlier.coins() == 0
+            && self.fees_sat().1 > earlier.fees_sat().0
+    }
+}
+
+impl Model {
+    /// All that may come of `calls`. What one of the first `lost` has armed can fire only once it is back, so from
+    /// then on it may or may not.
+    pub fn outcomes(calls: &[Call], lost: usize) -> BTreeSet<Self> {
+        let mut models = BTreeSet::from([Self::default()]);
+        for (now, call) in calls.iter().enumerate() {
+            for mut model in std::mem::take(&mut models) {
+                models.extend(model.without_history((now, calls), lost));
+                model.take(now, *call);
+                match call {
+                    Call::Parent => models.extend(model.fired(|since| since < lost && lost <= now)),
+                    _ => _ = models.insert(model),
+                }
+            }
+        }
+        models
+    }
+
+    /// What else may come of a call that repeats a record from before the loss.
+    fn without_history(&self, (now, calls): (usize, &[Call]), lost: usize) -> Vec<Self> {
+        let is_away = |key| now >= lost && self.saved_since(key).is_some_and(|since| since < lost);
+        let mut model = self.clone();
+        model.take(now, calls[now]);
+        match calls[now] {
+            // It may pass for a first call, and so bump what has been armed since.
+            Call::Submit(new, has_cheat) if is_away((new, has_cheat)) => {
+                let is_new = |state| matches!(state, State::Armed(since) if since >= lost);
+                model.things.retain(|(old, _), state| !(is_new(*state) && new.bumps(*old)));
+                // A record keeps the stamps of its first and last calls only, and an arming ends nothing.
+                let is_forgotten = !has_cheat && calls[now..].contains(&Call::Arm(new));
+                [model].into_iter().chain(is_forgotten.then(|| self.clone())).collect()
+            }
+            Call::Arm(new) if is_away((new, false)) => {
+                model.things.insert((new, false), State::Armed(now));
+                vec![model]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn fired(self, may_be_away: impl Fn(usize) -> bool) -> Vec<Self> {
+        let mut models = vec![self.clone()];
+        for (key, state) in self.things {
+            let State::Armed(since) = state else { continue };
+            let unfired = if may_be_away(since) { models.clone() } else { Vec::new() };
+            models.iter_mut().for_each(|it| _ = it.things.insert(key, State::Saved(since)));
+            models.extend(unfired);
+        }
+        models
+    }
+
+    pub fn holds(&self, thing: Thing) -> bool {
+        self.things.keys().any(|(held, _)| *held == thing)
+    }
+
+    fn take(&mut self, now: usize, call: Call) {
+        match call {
+            Call::Submit(new, has_cheat) => {
+                let first = self.saved_since((new, has_cheat)).unwrap_or(now);
+                self.things.retain(|(old, _), state| match *state {
+                    State::Armed(since) => since > first || !new.bumps(*old),
+                    State::Saved(_) => !new.beats(*old),
+                });
+                self.things.insert((new, has_cheat), State::Saved(first));
+            }
+            Call::Arm(new) if self.saved_since((new, false)).is_some() => {}
+            Call::Arm(new) => _ = self.things.insert((new, false), State::Armed(now)),
+            Call::Abandon(thing) => self.things.retain(|(held, _), _| *held != thing),
+            Call::Disarm => self.things.retain(|_, state| matches!(state, State::Saved(_))),
+            Call::Watch(is_watched) => self.is_watched = is_watched,
+            Call::Cheat | Call::Parent => {}
+        }
+    }
+
+    fn saved_since(&self, thing: (Thing, bool)) -> Option<usize> {
+        if let State::Saved(since) = self.things.get(&thing)? { Some(*since) } else { None }
+    }
+}

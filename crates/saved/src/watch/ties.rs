@@ -1,0 +1,44 @@
+//! Which records and rows a row must keep its order with.
+
+use ferro_pool::blockers::Subject;
+use ferro_wire::Clock;
+
+use super::row::{Item, Removal};
+use crate::Timestamp;
+use crate::catalog::Catalog;
+use crate::fork::{Fork, Ties};
+use crate::record::Fuse;
+
+impl Item {
+    pub fn ties(&self, catalog: &Catalog) -> Ties {
+        let rows = self.subjects().collect();
+        match self {
+            Self::Armed(armed) => {
+                let txids = || armed.txids.iter().copied().map(Subject::Tx);
+                // That hashes its transactions, and a tower has few records or none.
+                let arming = (!catalog.is_empty()).then(|| armed.open().ok()).flatten();
+                let coins = arming.iter().flat_map(|arming| arming.coins()).map(Subject::Coin);
+                let rows = txids().chain(armed.funding.map(Subject::Coin)).collect();
+                Ties { records: txids().chain(coins).collect(), rows, channel: None }
+            }
+            Self::Tombstone(Removal::Armed(txid)) => {
+                Ties { records: vec![Subject::Tx(*txid)], rows, channel: None }
+            }
+            Self::Tombstone(Removal::Channel(funding)) => {
+                Ties { records: vec![Fuse::channel(*funding)], rows, channel: Some(*funding) }
+            }
+            Self::Watch(_) | Self::Tombstone(Removal::Watch(_)) | Self::HandOver(_) => {
+                Ties { rows, ..Ties::default() }
+            }
+        }
+    }
+
+    /// The stamp of a row from a release that gave it none. It follows the records of its own backup, but must yield
+    /// to the rows of any later one, and to the calls after `fork`.
+    pub fn stamp_before(&self, fork: Fork, catalog: &Catalog, clock: Clock) -> Timestamp {
+        let fork = fork.index_for(Timestamp(0), catalog, clock);
+        let kin = self.ties(catalog).records.into_iter().flat_map(|it| catalog.find(it));
+        let earlier = kin.filter(|(_, entry)| !catalog.is_made_after(fork, entry));
+        earlier.map(|(_, entry)| entry.timestamp.next()).fold(Timestamp(1), Timestamp::max)
+    }
+}
