@@ -60,7 +60,7 @@ impl Reconciler {
 fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, StorageError> {
     let catalog = &records.catalog;
     let counts = |entry: &Entry| counts_for(descendant, entry, catalog);
-    if last_rival(tx, descendant, catalog) <= Some(descendant.timestamp) {
+    if last_rival(tx, descendant, catalog) <= Some(descendant.first_called_at()) {
         return Ok(false);
     }
     let superseded = records.named(tx.txid(), |entry| counts(entry) && entry.is_superseded).next();
