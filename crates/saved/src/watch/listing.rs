@@ -150,6 +150,10 @@ impl SpendPage {
 impl SpendCursor {
     /// What is left of it here, and the height above which its blocks are gone. If in doubt, it covers less.
     fn valid_for(mut self, table: &Table, chain: &Chain) -> Option<(Self, Option<u32>)> {
+        // Its wallet has watched something, and this table has never had a row. So that is lost.
+        if self.table_id != 0 && table.head.id == 0 {
+            return None;
+        }
         let (tree, mut undone_above) = (chain.tree(), None);
         let blocks = [Some(self.heard), self.paging.map(|(goal, _)| goal)];
         for block in

@@ -7,9 +7,6 @@ use ferro_chain::{BlockReader, Chain, HeaderId, OutPoint};
 use super::row::{BlockId, Finding, Spender};
 use super::slots::Slot;
 
-/// Three days. Stops one call from having a builder read its whole chain.
-const MAX_DEPTH: u32 = 4_320;
-
 #[derive(Default)]
 pub(super) struct Search {
     /// By the block that is to be read next. The highest goes first, so a late search catches up with a
@@ -33,7 +30,7 @@ pub(super) struct Sought {
 pub struct SearchJob {
     block: BlockId,
     parent: HeaderId,
-    /// Absent if the block is pruned or too deep.
+    /// Absent if the block is pruned.
     reader: Option<BlockReader>,
     sought: Vec<Sought>,
 }
@@ -64,8 +61,7 @@ impl Search {
     pub fn poll_job(&mut self, chain: &Chain) -> Option<SearchJob> {
         let ((height, id), sought) = self.has_job().then(|| self.due.pop_last())??;
         self.is_running = true;
-        let (entry, tip) = (&chain.tree()[id], &chain.tree()[chain.tip_id()]);
-        let reader = chain.reader(id).filter(|_| height + MAX_DEPTH > tip.height());
+        let (entry, reader) = (&chain.tree()[id], chain.reader(id));
         let block = BlockId { height, hash: entry.hash() };
         Some(SearchJob { block, parent: entry.parent(), reader, sought })
     }

@@ -158,7 +158,7 @@ async fn await_page(
             }
             (None, _) if started.elapsed() > PATIENCE => {
                 return Err(RpcError::not_ready(
-                    "it is behind the cursor, or has yet to check some outpoints",
+                    "it is behind the cursor, has lost its watches, or has yet to check some outpoints",
                 ));
             }
             _ => sleep(PAUSE.max(started.elapsed() / 4)).await,

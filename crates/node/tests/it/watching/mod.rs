@@ -2,6 +2,7 @@
 //! happens to its nodes.
 
 mod arming;
+mod old_spends;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
