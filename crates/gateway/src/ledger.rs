@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use ferro_rpc::client::CallError;
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::refusal::lacks_only_fee;
 use ferro_rpc::route::Setback;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -48,13 +49,6 @@ enum State {
     Judged(usize, Outcome),
     /// A later call has ended it, if it ever took effect, or it might undo a later one.
     Overtaken,
-}
-
-/// What a router reads in a refusal.
-#[derive(Deserialize)]
-struct Refusal {
-    shortfall_sat: Option<u64>,
-    conflicts: Vec<String>,
 }
 
 impl Account {
@@ -130,7 +124,7 @@ impl Account {
                 self.is_in_doubt |= may_land(call, &outcome);
                 self.awaits_child |= error
                     .and_then(refusal_for_fee)
-                    .is_some_and(|refusal| refusal.conflicts.is_empty());
+                    .is_some_and(|refusal| refusal["conflicts"] == json!([]));
                 if self.is_open() && error.is_some_and(|error| MISTAKES.contains(&error.code)) {
                     self.state = State::Judged(member, outcome);
                 }
@@ -221,12 +215,12 @@ fn is_success(call: &Call, outcome: &Outcome) -> bool {
 /// Without it, a wallet that is pinned could not bump until the group had a leader again.
 fn lowest_quote<'a>(words: impl Iterator<Item = &'a Value>) -> Option<&'a Value> {
     let refusals = words.flat_map(|word| [&word["result"]["refusal"], &word["error"]["data"]]);
-    let quotes = refusals.filter_map(|refusal| Some((refusal["shortfall_sat"].as_u64()?, refusal)));
-    quotes.min_by_key(|(shortfall_sat, _)| *shortfall_sat).map(|(_, refusal)| refusal)
+    let for_fee = refusals.filter(|refusal| lacks_only_fee(refusal));
+    for_fee.min_by_key(|refusal| refusal["shortfall_sat"].as_u64().unwrap_or(u64::MAX))
 }
 
-fn refusal_for_fee(error: &RpcError) -> Option<Refusal> {
-    data_of::<Refusal>(error).filter(|refusal| refusal.shortfall_sat.is_some())
+fn refusal_for_fee(error: &RpcError) -> Option<Value> {
+    data_of(error).filter(lacks_only_fee)
 }
 
 fn data_of<T: serde::de::DeserializeOwned>(error: &RpcError) -> Option<T> {

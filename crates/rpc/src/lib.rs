@@ -20,6 +20,7 @@ pub mod info;
 pub mod limit;
 pub mod methods;
 pub mod params;
+pub mod refusal;
 pub mod requests;
 mod roles;
 pub mod route;

@@ -10,6 +10,7 @@ use bitcoin::hex::{DisplayHex, FromHex};
 use ferro_chain::Tx;
 use ferro_rpc::client::{CallError, Reply};
 use ferro_rpc::error::{Code, RpcError};
+use ferro_rpc::refusal::lacks_only_fee;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -141,9 +142,9 @@ fn may_have_saved(error: &CallError) -> bool {
     }
 }
 
-fn has_quote(error: &RpcError) -> bool {
+fn is_for_fee(error: &RpcError) -> bool {
     let data = Value::Object(data_of(error));
-    data.get("refusal").unwrap_or(&data).get("shortfall_sat").is_some()
+    lacks_only_fee(data.get("refusal").unwrap_or(&data))
 }
 
 fn data_of(error: &RpcError) -> Map<String, Value> {
@@ -197,7 +198,7 @@ impl Submission {
         let mut parents = caller.parents.lock();
         match (&self.tx, &self.outcome) {
             (Some(tx), Some(Ok(_))) => parents.forget_ancestors_of(tx),
-            (Some(tx), Some(Err(error))) if has_quote(error) => {
+            (Some(tx), Some(Err(error))) if is_for_fee(error) => {
                 let family = parents.ancestors_of(tx).into_iter().chain([tx.clone()]);
                 family.for_each(|tx| parents.keep(tx));
             }
