@@ -286,10 +286,15 @@ impl Row {
 
     /// Whether its parents are pooled or confirmed, and its locks have ended.
     pub fn is_due(&self, pool: &Pool, ledger: &Ledger) -> bool {
+        self.is_due_with(&[], pool, ledger)
+    }
+
+    /// The same, if the pool had `more`.
+    pub fn is_due_with(&self, more: &[Tx], pool: &Pool, ledger: &Ledger) -> bool {
         let is_ready = |(coin, sequence): (OutPoint, u32)| match sequence {
             _ if coin.txid == *GENESIS_TXID || self.record.holds(&coin.txid) => true,
             1 => ledger.confirmed_height(&coin.txid).is_some(),
-            _ => exists(&coin.txid, pool, ledger),
+            _ => exists(&coin.txid, pool, ledger) || more.iter().any(|tx| tx.txid() == coin.txid),
         };
         self.record.rungs[0].members.iter().all(|tx| {
             tx.lock_time() <= ledger.height() && tx.outpoints().zip(tx.sequences()).all(is_ready)

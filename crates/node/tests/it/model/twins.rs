@@ -93,7 +93,8 @@ impl Twins {
         if catalog.unconfirmed_family(&parents, ledger).iter().any(is_lacking) {
             return false;
         }
-        if rng.random_bool(0.2) {
+        let loses_power = rng.random_bool(0.2);
+        if loses_power {
             self.tell("loses power during that call, and gets it again");
             self.history.rig.call(SHAKEN, repeat_of(&call));
             let mut turns = 0..rng.random_range(0..8);
@@ -102,6 +103,9 @@ impl Twins {
         }
         // The first try may have left nothing to abandon.
         let is_taken = self.call(repeat_of(&call)) || matches!(call, Call::Abandon(_));
+        if loses_power {
+            self.forget_lost_firings();
+        }
         let name = Name::new(txs.iter().map(Tx::txid), rungs);
         self.calls.retain(|(other, _)| *other != name);
         self.calls.extend((!txs.is_empty()).then_some((name, call)));
@@ -191,14 +195,18 @@ impl Twins {
         meanwhile(&mut self.history);
         self.history.run_for(Duration::from_millis(10));
         self.history.rig.start(SHAKEN);
-        // A firing that was not written needs its parent again, which only a pool may have had.
+        self.forget_lost_firings();
+        self.catch_up();
+    }
+
+    /// A firing that was not written needs its parent again, which only a pool may have had.
+    fn forget_lost_firings(&mut self) {
         let armed = reads::armed(self.history.rig.node(SHAKEN));
         for row in self.history.armings.rows.iter_mut().filter(|row| row.due_at.len() == 2) {
             if armed.iter().any(|(name, _)| *name == row.record.name) {
                 row.due_at.remove(&SHAKEN);
             }
         }
-        self.catch_up();
     }
 
     fn catch_up(&mut self) {

@@ -93,7 +93,9 @@ impl Script for Group {
                 self.act = Act::Triggered(now);
             }
             Act::Triggered(at) if now < at + Duration::from_secs(1) => {}
-            Act::Storm | Act::Triggered(_) if is_at_rest(stage) => {
+            Act::Storm | Act::Triggered(_)
+                if is_at_rest(stage) && self.routers.are_members_done(stage) =>
+            {
                 self.make_last_calls(stage);
                 self.act = Act::LastCalls;
             }

@@ -62,6 +62,8 @@ struct Job {
 struct Try {
     job: u64,
     is_parked: bool,
+    /// The member, and when the run began that was called.
+    callee: (usize, Moment),
 }
 
 impl Job {
@@ -77,6 +79,13 @@ impl Job {
 impl Routers {
     pub(super) fn is_idle(&self) -> bool {
         self.jobs.is_empty()
+    }
+
+    /// Whether the members have answered every request, even those that the routers have given up on.
+    pub(super) fn are_members_done(&self, stage: &Stage) -> bool {
+        let mut callees = self.tries.values().map(|attempt| attempt.callee);
+        callees
+            .all(|(member, started_at)| stage.network.world.host(member).started_at() > started_at)
     }
 
     /// The calls on a channel that have had no answer yet.
@@ -188,7 +197,8 @@ impl Routers {
                 );
             }
             due.into_iter().for_each(|(member, is_parked)| {
-                self.send(stage, member, Try { job: number, is_parked })
+                let callee = (member, stage.network.world.host(member).started_at());
+                self.send(stage, member, Try { job: number, is_parked, callee })
             });
         }
     }

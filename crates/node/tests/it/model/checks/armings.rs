@@ -17,7 +17,13 @@ impl History {
         let calls = std::mem::take(&mut self.armings.calls);
         let disarmed = std::mem::take(&mut self.armings.disarmed);
         let mut rows = std::mem::take(&mut self.armings.rows);
+        // A parent can enter the pool and be evicted in one input. Only the floor shows that.
+        let mut changes = self.span.pools.windows(2);
+        let has_evicted = changes.any(|pair| pair[1].floor.cmp_rate(pair[0].floor).is_gt());
+        let passers = has_evicted.then(|| self.span.arrivals.concat());
         for row in &mut rows {
+            let was_due = |more: &Vec<Tx>| row.is_due_with(more, self.node().pool(), &self.ledger);
+            row.was_due |= !row.is_gone() && passers.as_ref().is_some_and(was_due);
             if std::mem::take(&mut row.is_restored) && self.may_be_forgotten(row) {
                 row.doubt(if self.has_disk_recovered() {
                     Presence::Unknown
