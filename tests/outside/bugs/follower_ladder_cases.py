@@ -228,7 +228,8 @@ def bump_a_fired_ladder(group, k, pause_s):
     group.builder.accept(cheat)
     need(happens(lambda: group.builder.holds(rungs[0]), 10), "it did not fire")
     time.sleep(pause_s)
-    return is_success(outcome(lambda: group.gateway.submitpackage([bump.hex]))), bump, rungs
+    outcome(lambda: group.gateway.submitpackage([bump.hex]))  # One in doubt has been sent too, and must not be outbid either.
+    return bump, rungs
 
 
 def after_bumps_of_firings(pause_s):
@@ -237,14 +238,14 @@ def after_bumps_of_firings(pause_s):
         group.settled()
         tries = list(wallets.map(lambda k: bump_a_fired_ladder(group, k, pause_s), range(48)))
         time.sleep(2)
-        return [fee_at(group.builder, [bump, *rungs]) for is_acknowledged, bump, rungs in tries if is_acknowledged]
+        return [fee_at(group.builder, [bump, *rungs]) for bump, rungs in tries]
 
 
 @case
 def fresh_firing_does_not_outbid_its_acknowledged_bump():
     need(set(after_bumps_of_firings(0.7)) == {2_500}, "the control outbid a bump")
     fees = after_bumps_of_firings(0)
-    promise(set(fees) == {2_500}, f"{fees.count(100_000)} of {len(fees)} acknowledged bumps were outbid by the ladders that they ended")
+    promise(set(fees) == {2_500}, f"{fees.count(100_000)} of {len(fees)} bumps were outbid by the ladders that they ended")
 
 
 if __name__ == "__main__":
