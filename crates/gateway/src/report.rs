@@ -139,6 +139,8 @@ fn risks(group: &Group, view: &View) -> Vec<String> {
             .clone()
             .map(|member| format!("{} has no link to the leader", group.name(&member.id))),
     );
+    let lagging = members.iter().filter(|member| member.lagging);
+    risks.extend(lagging.map(|it| format!("{} does not keep up with the log", group.name(&it.id))));
     if members.len() > 1 && unlinked.count() == members.len() / 2 {
         risks.push("restart no other member until then: that would stop all commits".into());
     }
@@ -180,7 +182,10 @@ fn is_refilled(member: &MemberHealth) -> bool {
 
 /// One that is in step lacks only what is on its way.
 fn missing(view: &View, member: &MemberHealth) -> u64 {
-    let lagging = member.group().filter(|_| member.is_up() && member.health != Health::InStep);
+    let mut listed = view.leaders_group().into_iter().flat_map(|group| &group.members);
+    let is_stuck = listed.any(|it| it.lagging && member.node_id.as_ref() == Some(&it.id));
+    let is_in_step = member.health == Health::InStep && !is_stuck;
+    let lagging = member.group().filter(|_| member.is_up() && !is_in_step);
     lagging.map_or(0, |group| view.committed.saturating_sub(group.applied))
 }
 

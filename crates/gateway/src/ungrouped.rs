@@ -24,7 +24,7 @@ pub fn group_of_one(info: &NodeInfo) -> GroupInfo {
         parked: 0,
         fit: info.ready,
         awaited: Vec::new(),
-        members: vec![MemberInfo { id, linked: true, applied: Some(committed) }],
+        members: vec![MemberInfo { id, linked: true, lagging: false, applied: Some(committed) }],
         trouble: None,
     }
 }

@@ -24,6 +24,7 @@
 //! it has partly seen, because a snapshot is not of one moment: see [`Event::WantPiece`].
 
 mod api;
+mod appends;
 mod disk;
 mod eras;
 mod fitness;

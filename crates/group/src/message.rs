@@ -51,6 +51,8 @@ pub(crate) enum Message {
     Claim,
     /// The sender cannot lead, and yet acts on its state. It has the form of an empty note, which 5c6418f6 ignores.
     Acting,
+    /// The sender is later than 5c6418f6. It opens each link, in the form of a note that is one zero.
+    Upgraded,
 }
 
 /// Says where a member stands. It opens a session, and is the question and the answer of recovery.
@@ -132,6 +134,7 @@ impl Message {
             }
             Self::Claim => bytes.u8(6),
             Self::Acting => write_blob(bytes.u8(4), &[]),
+            Self::Upgraded => write_blob(bytes.u8(4), &[0]),
         };
         bytes
     }
@@ -160,6 +163,7 @@ impl Message {
             }),
             4 => match read_blob(&mut reader)? {
                 note if note.is_empty() => Self::Acting,
+                note if *note == [0] => Self::Upgraded,
                 note => Self::Note(note),
             },
             5 => {

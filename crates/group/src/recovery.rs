@@ -5,13 +5,19 @@
 //! that this member was ever in. So it takes their highest term, as if it had voted in it. Their best last
 //! entry is its *floor*: it votes for no log below that, and stands only once it has reached it.
 //!
-//! Members that are recovering answer too, so any number can restart together. One disk at a time may be bad.
+//! Members that are recovering answer too, so any number can restart together. But their disks may be old as well.
+//! So it relies on them only once the rest have had time to answer, and never if it knows its own disk to be bad.
+
+use std::time::Duration;
 
 use ferro_wire::{Moment, NodeId};
 
 use crate::log::Position;
 use crate::message::Report;
 use crate::sessions::{Other, Sessions};
+
+/// Enough for a member that is up to dial, and to answer from across the world.
+const FOR_THE_REST: Duration = Duration::from_secs(1);
 
 /// Why a member will not go on without those that are silent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,13 +52,15 @@ pub enum ResumeError {
 pub(crate) struct Recovery {
     /// What it has been sent since does not make up for that.
     began_empty: bool,
+    /// When a majority had first answered.
+    answered_at: Option<Moment>,
     /// Known once enough have answered.
     floor: Option<Position>,
 }
 
 impl Recovery {
     pub fn new(last: Position) -> Self {
-        Self { began_empty: last.index == 0, floor: None }
+        Self { began_empty: last.index == 0, answered_at: None, floor: None }
     }
 
     pub fn has_recovered(&self) -> bool {
@@ -64,12 +72,13 @@ impl Recovery {
         self.floor.is_some_and(|floor| last >= floor)
     }
 
-    /// Goes by the latest answers. If that ends the recovery, it returns the term to take.
-    pub fn review(&mut self, sessions: &Sessions, now: Moment) -> Option<u64> {
+    /// Goes by the latest answers, and by where its `own` log ends. If that ends the recovery, it returns the term to take.
+    pub fn review(&mut self, sessions: &Sessions, own: Position, now: Moment) -> Option<u64> {
         // One that has gone silent may since have answered another run of this member.
         let is_heard = |other: &&Other| other.report_at(now).and(other.answer).is_some();
         let has_majority = sessions.others.iter().filter(is_heard).count() >= sessions.majority();
-        let counts = |other: &&Other| is_heard(other) || self.has_recovered() && !has_majority;
+        let counts_silent = self.has_recovered() && !has_majority;
+        let counts = |other: &&Other| is_heard(other) || counts_silent;
         let answers = || sessions.others.iter().filter(counts).filter_map(|other| other.answer);
         let (count, (term, last)) = (answers().count(), best_of(answers()));
         #[cfg(test)]
@@ -80,6 +89,12 @@ impl Recovery {
                 *floor = last.min(*floor)
             }
             None if count >= sessions.majority() => {
+                let sound = answers().filter(|answer| answer.is_whole).count();
+                let is_certain = sound >= sessions.majority() || count == sessions.others.len();
+                let is_bad = self.began_empty && last.index > 0
+                    || sessions.others.iter().any(|other| other.has_heard_of_more_than(own));
+                let has_waited = *self.answered_at.get_or_insert(now) + FOR_THE_REST <= now;
+                (is_certain || has_waited && !is_bad).then_some(())?;
                 self.floor = Some(last);
                 return Some(term);
             }
@@ -98,8 +113,7 @@ impl Recovery {
     ) -> Result<u64, ResumeError> {
         let present = || sessions.others.iter().filter(|other| other.report_at(now).is_some());
         let answers = || present().filter_map(|other| other.answer);
-        let knows_better =
-            present().find(|other| other.hello.is_some_and(|hello| hello.your_last > last));
+        let knows_better = present().find(|other| other.has_heard_of_more_than(last));
         if self.is_enough(last) || answers().count() == sessions.others.len() {
             return Err(ResumeError::NotWaiting);
         } else if answers().count() + 1 < sessions.majority() {

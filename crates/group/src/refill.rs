@@ -17,6 +17,8 @@ use crate::message::{Piece, PieceAck};
 const WINDOW: u64 = 8;
 /// A transfer is given up after this long without progress.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
+/// Its sender hears only of whole pieces, so it also allows for the longest one at 1 Mbit/s.
+const BYTE_TIME: Duration = Duration::from_micros(8);
 
 #[derive(Debug)]
 pub(crate) struct Outgoing {
@@ -28,6 +30,7 @@ pub(crate) struct Outgoing {
     cursor: Option<u64>,
     sent: u64,
     taken: u64,
+    patience: Duration,
     pub gives_up_at: Moment,
 }
 
@@ -41,6 +44,7 @@ impl Outgoing {
             cursor: Some(0),
             sent: 0,
             taken: 0,
+            patience: STALLED_AFTER,
             gives_up_at: now + STALLED_AFTER,
         }
     }
@@ -53,6 +57,9 @@ impl Outgoing {
     pub fn send(&mut self, bytes: Bytes, next: Option<u64>) -> Piece {
         let Self { transfer, term, upto, sent: number, .. } = *self;
         (self.cursor, self.sent) = (next, number + 1);
+        let more = (STALLED_AFTER + BYTE_TIME * bytes.len() as u32).saturating_sub(self.patience);
+        self.patience += more;
+        self.gives_up_at += more;
         Piece { transfer, term, upto, number, is_last: next.is_none(), bytes }
     }
 
@@ -64,7 +71,7 @@ impl Outgoing {
     pub fn handle_ack(&mut self, ack: PieceAck, now: Moment) {
         if ack.transfer == self.transfer {
             self.taken = self.taken.max(ack.taken);
-            self.gives_up_at = if ack.is_done { now } else { now + STALLED_AFTER };
+            self.gives_up_at = if ack.is_done { now } else { now + self.patience };
         }
     }
 }
@@ -105,8 +112,12 @@ impl Incoming {
         if is_next && !self.is_applied && self.queue.len() <= WINDOW as usize {
             self.queue.push_back(piece.bytes);
             (self.received, self.has_last) = (self.received + 1, piece.is_last);
-            self.gives_up_at = now + STALLED_AFTER;
+            self.note_progress(now);
         }
+    }
+
+    pub fn note_progress(&mut self, now: Moment) {
+        self.gives_up_at = now + STALLED_AFTER;
     }
 
     pub fn poll_piece(&mut self) -> Option<Bytes> {

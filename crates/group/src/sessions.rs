@@ -21,12 +21,14 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::fitness::Merit;
 use crate::log::{Header, Position};
-use crate::message::{Hello, Report};
+use crate::message::{Hello, Message, Report};
 
 /// How often a member says where it stands, if nothing has changed.
 const HELLO_EVERY: Duration = Duration::from_millis(100);
 /// A member that has said nothing for this long is taken to be gone.
 const SILENT_AFTER: Duration = Duration::from_millis(500);
+/// One that lacks commits, and applies none for this long, has stopped.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Sessions {
@@ -51,6 +53,13 @@ pub(crate) struct Other {
     pub answer: Option<Report>,
     /// Until when it is known to list other members, or to have another group's disk.
     pub stranger_until: Moment,
+    /// Whether its last greeting came on a link that did not open with [`Message::Upgraded`].
+    pub is_old_release: bool,
+    is_link_upgraded: bool,
+    /// Whether that message has yet to be sent to it.
+    needs_opening: bool,
+    /// When it last had applied every commit, or more than before.
+    kept_up_at: Moment,
     refused_run: u64,
     best_last: Position,
     heard_until: Moment,
@@ -86,6 +95,10 @@ impl Sessions {
             hello: None,
             answer: None,
             stranger_until: Moment::START,
+            is_old_release: false,
+            is_link_upgraded: true,
+            needs_opening: false,
+            kept_up_at: Moment::START,
             refused_run: 0,
             best_last: Position::default(),
             heard_until: Moment::START,
@@ -182,7 +195,7 @@ impl Sessions {
             has_progressed: now >= other.heard_until
                 || old.is_none_or(|old| old.report.applied != hello.report.applied),
         };
-        other.heard_until = now + SILENT_AFTER;
+        (other.heard_until, other.is_old_release) = (now + SILENT_AFTER, !other.is_link_upgraded);
         other.best_last = other.best_last.max(hello.report.last);
         other.answer = (hello.your_run == self.run).then_some(hello.report);
         if changes.has_restarted {
@@ -203,6 +216,34 @@ impl Sessions {
 
     pub fn handle_acting(&mut self, id: NodeId, now: Moment) {
         self.change(id, |other| other.acts_until = now + SILENT_AFTER);
+    }
+
+    /// Takes what a greeting says that member `id` has applied, and what is committed.
+    pub fn note_applied(&mut self, id: NodeId, [applied, committed]: [u64; 2], now: Moment) {
+        self.change(id, |other| {
+            if applied >= committed || other.hello.is_none_or(|old| old.report.applied != applied) {
+                other.kept_up_at = now;
+            }
+        });
+    }
+
+    pub fn keep_hearing(&mut self, id: NodeId, now: Moment) {
+        self.change(id, |other| other.heard_until = now + SILENT_AFTER);
+    }
+
+    pub fn handle_link_up(&mut self, id: NodeId) {
+        self.change(id, |other| (other.is_link_upgraded, other.needs_opening) = (false, true));
+        self.greet(id);
+    }
+
+    pub fn handle_upgraded(&mut self, id: NodeId) {
+        self.change(id, |other| other.is_link_upgraded = true);
+    }
+
+    pub fn poll_opening(&mut self) -> Option<(NodeId, Message)> {
+        let other = self.others.iter_mut().find(|other| other.needs_opening)?;
+        other.needs_opening = false;
+        Some((other.id, Message::Upgraded))
     }
 
     pub fn handle_link_down(&mut self, id: NodeId) {
@@ -252,6 +293,17 @@ impl Sessions {
 }
 
 impl Other {
+    /// Whether it is there, and yet could not stand in for another member.
+    pub fn is_lagging(&self, now: Moment) -> bool {
+        let is_stuck = self.kept_up_at + STUCK_AFTER <= now;
+        self.report_at(now).is_some_and(|report| report.merit == Merit::Unable || is_stuck)
+    }
+
+    /// Whether this member has once told it of a log that went beyond `last`.
+    pub fn has_heard_of_more_than(&self, last: Position) -> bool {
+        self.hello.is_some_and(|hello| hello.your_last > last)
+    }
+
     /// What it last said, unless it has gone silent.
     pub fn report_at(&self, now: Moment) -> Option<Report> {
         self.hello.filter(|_| now < self.heard_until).map(|hello| hello.report)

@@ -53,8 +53,8 @@ pub struct MemberStatus {
     pub id: NodeId,
     /// Whether it has spoken in the last half second.
     pub is_linked: bool,
-    /// Whether it then said that it can write, and has caught up with the log.
-    pub is_able: bool,
+    /// Whether it is another that is linked, and that is catching up, cannot write, or has stopped applying the log.
+    pub is_lagging: bool,
     /// What it last had applied on disk, if it has said.
     pub applied: Option<u64>,
 }

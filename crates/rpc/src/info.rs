@@ -90,6 +90,9 @@ pub struct MemberInfo {
     pub id: String,
     /// Whether it has spoken lately.
     pub linked: bool,
+    /// Whether it is linked, and yet is catching up, cannot write, or has stopped applying the log.
+    #[serde(default)]
+    pub lagging: bool,
     /// What it last had applied on disk, if it has said.
     pub applied: Option<u64>,
 }

@@ -1,7 +1,14 @@
 //! The log that a group's members share, as saved packages see it.
 
+use std::time::Duration;
+
 use ferro_group::Restraint;
 use ferro_wire::NodeId;
+
+/// How long a call waits for a majority to have its entry: a second, and the time of its bytes at 4 Mbit/s.
+pub(crate) fn patience_for(entry: &[u8]) -> Duration {
+    Duration::from_secs(1) + Duration::from_micros(2 * entry.len() as u64)
+}
 
 /// Puts entries in one order on every member. It does not look inside them.
 ///
@@ -28,6 +35,11 @@ pub trait Log {
         false
     }
 
+    /// Whether this leader must for now log nothing that a member of 5c6418f6 cannot read.
+    fn awaits_upgrade(&self) -> bool {
+        false
+    }
+
     /// Whether no member has records of its own that the log has yet to adopt.
     fn is_complete(&self) -> bool;
 
@@ -38,7 +50,10 @@ pub trait Log {
     /// and all that was proposed before is applied.
     fn confirm(&mut self) -> u64;
 
-    /// The members, this one included, that are not known to have the effects of `index` on disk.
+    /// Every member, this one included.
+    fn members(&self) -> Vec<NodeId>;
+
+    /// Those of them that are not known to have the effects of `index` on disk.
     fn behind(&self, index: u64) -> Vec<NodeId>;
 
     /// Whether a member can be reached. This one always can.
@@ -47,7 +62,7 @@ pub trait Log {
     /// Whether few enough notes are on their way. If not, a confirmation or a new leader changes that.
     fn may_send(&self) -> bool;
 
-    /// Sends a note to the leader, which may be this member. It may be lost, and is unless it
+    /// Sends a note to a member, which may be this one. It may be lost, and is unless it
     /// [`may_send`](Self::may_send).
     fn send(&mut self, to: NodeId, note: Vec<u8>);
 

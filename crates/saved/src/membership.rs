@@ -7,6 +7,7 @@ use super::Saved;
 use super::calls::Calls;
 use super::context::Context;
 use super::disk::Store;
+use super::record::Record;
 use super::watch::CURSORS_END;
 use crate::{LoadError, SavedReader, StorageError};
 
@@ -102,8 +103,13 @@ impl Saved {
     /// Takes what another member has sent beside the log.
     pub fn handle_note(&mut self, from: NodeId, note: &[u8], cx: &mut Context<'_>) {
         if !self.watcher.handle_note(note) {
-            let last_disarming = self.watcher.last_abandonment();
-            self.calls.handle_note((from, note), last_disarming, &mut self.reconciler, cx);
+            // A member that is behind may have fired what it does not yet know to be abandoned.
+            let (watcher, last) = (&self.watcher, self.watcher.last_abandonment());
+            let is_behind = last > 0 && cx.log.iter().any(|log| log.behind(last).contains(&from));
+            let may_adopt = |record: &Record, store: &Store| {
+                !is_behind || record.fuse.is_none() || watcher.has_row_of(record, store)
+            };
+            self.calls.handle_note((from, note), may_adopt, &mut self.reconciler, cx);
         }
     }
 

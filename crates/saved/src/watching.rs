@@ -2,15 +2,13 @@
 
 use ferro_chain::{Chain, Tx, Txid};
 use ferro_pool::Pool;
-use ferro_pool::blockers::Subject;
 
-use super::catalog::Entry;
 use super::watch::{
-    Armed, ArmedPage, ArmedQuery, KEYS, ScanContext, SearchOutcome, SpendCursor, SpendPage,
-    WatchChange, WatchStats,
+    ArmedPage, ArmedQuery, KEYS, ScanContext, SearchOutcome, SpendCursor, SpendPage, WatchChange,
+    WatchStats,
 };
 use super::{Builders, LocalStatus, PackageState, PackageStatus, Saved, Sequence};
-use crate::{CallId, Context, Reply, Routing, SearchJob, StorageError, Submitter};
+use crate::{CallId, Context, Routing, SearchJob, StorageError};
 
 impl Saved {
     /// Has the scan for spends begin. Call it once, after a start.
@@ -27,23 +25,6 @@ impl Saved {
             self.disarming.begin(id, None, Sequence { routing, ..Sequence::default() });
         }
         self.watcher.handle_call(id, change, routing);
-    }
-
-    /// The reply to a late arming, if a call that it did not know of names its transactions or spends their coins.
-    pub fn void_arming(&self, armed: &Armed, routing: Option<Routing>) -> Option<Reply> {
-        let (catalog, committed) = (&self.reconciler.records.catalog, self.highest_index());
-        let after = Some(routing?.after).filter(|after| *after < committed)?;
-        let is_unknown = |entry: &Entry| {
-            let is_call = !entry.was_armed && (entry.is_of_group || !catalog.is_of_member());
-            let is_own = entry.submitter == Submitter::Wallet && catalog.is_committed(entry);
-            is_call && is_own && entry.index() > after
-        };
-        let arming = armed.open().ok()?;
-        let subjects = armed.txids.iter().copied().map(Subject::Tx);
-        let mut kin =
-            subjects.chain(arming.coins().map(Subject::Coin)).flat_map(|it| catalog.find(it));
-        kin.any(|(_, entry)| is_unknown(entry))
-            .then_some(Reply::Void { committed, has_ended: true })
     }
 
     /// Takes a block that the disk keeps the tip from, and returns the parents in it that armed records await.

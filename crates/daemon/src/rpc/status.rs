@@ -86,7 +86,7 @@ fn member(listed: &NodeAddress, is_own: bool, group: &GroupStatus) -> MemberStat
         _ if known.is_none() => MemberState::Down,
         _ if group.leader == Some(listed.id) => MemberState::Leader,
         GroupRole::Recovering | GroupRole::CatchingUp if is_own => MemberState::CatchingUp,
-        _ if !is_own && known.is_some_and(|member| !member.is_able) => MemberState::CatchingUp,
+        _ if known.is_some_and(|member| member.is_lagging) => MemberState::CatchingUp,
         _ => MemberState::Follower,
     };
     let furthest = group.members.iter().filter_map(|member| member.applied).max();

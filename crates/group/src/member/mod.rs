@@ -8,6 +8,7 @@ mod receiving;
 mod reporting;
 mod returning;
 mod storing;
+mod upgrading;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use raft::{Config, RawNode, StateRole};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::appends::Appends;
 use crate::eras::era_of;
 use crate::fitness::Appraisal;
 use crate::log::{Log, Position};
@@ -58,6 +60,7 @@ pub struct Member {
     vain_terms: u64,
     random: ChaCha8Rng,
     raft: RawNode<Log>,
+    appends: Appends,
     writer: Writer,
     sessions: Sessions,
     recovery: Recovery,
@@ -119,6 +122,7 @@ impl Member {
             ticks: 0,
             vain_terms: 0,
             raft: raft_of(me, log),
+            appends: Appends::default(),
             recovery: Recovery::new(writer.last),
             writer,
             sessions: Sessions::new(me, &members, &mut random),
@@ -172,7 +176,7 @@ impl Member {
         }
     }
 
-    /// Sends `note` to the leader's state, even if that is this one's. It may be lost, and is if there is no
+    /// Sends `note` to a member's state, even if that is this one's. It may be lost, and is if there is no
     /// [room](Self::has_room_for_note).
     pub fn send_note(&mut self, to: NodeId, note: Bytes) {
         if !self.has_room_for_note() || !self.is_linked(to) || note.len() > MAX_BODY_BYTES {
@@ -199,6 +203,9 @@ impl Member {
     /// Takes the next thing that the driver must do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.flush();
+        if let Some((to, opening)) = self.sessions.poll_opening() {
+            return Some(Output::Send(to, opening.encode()));
+        }
         let standing = (self.report(), self.recovery.has_recovered());
         // A greeting goes first, since what follows may need its numbers.
         if let Some((to, hello)) =

@@ -16,6 +16,7 @@ impl Member {
         let is_greeted = self.sessions.get(from).is_some_and(|other| other.hello.is_some());
         match Message::decode(bytes)? {
             Message::Hello(hello) => self.handle_hello(from, *hello),
+            Message::Upgraded => self.sessions.handle_upgraded(from),
             _ if !is_greeted => {}
             Message::Raft { epoch, echo, message } => {
                 let is_current = self.sessions.is_current(from, epoch, echo);
@@ -38,9 +39,17 @@ impl Member {
         Ok(())
     }
 
+    /// A part of a long message has come from member `id`. Its heartbeats and greetings wait behind that.
+    pub fn handle_part(&mut self, id: NodeId) {
+        self.sessions.keep_hearing(id, self.now);
+        self.note_alive(id);
+        let refills = self.incoming.iter_mut().filter(|refill| refill.from == id);
+        refills.for_each(|refill| refill.note_progress(self.now));
+    }
+
     /// Messages can now reach member `id`.
     pub fn handle_link_up(&mut self, id: NodeId) {
-        self.sessions.greet(id);
+        self.sessions.handle_link_up(id);
     }
 
     /// Messages to and from member `id` have been lost.
@@ -64,12 +73,16 @@ impl Member {
             tracing::warn!(witness = %from, "a member knows another run under this key: if two nodes have it, stop one");
             self.begin_run();
         }
+        self.sessions.note_applied(from, [hello.report.applied, self.committed()], self.now);
         let changes = self.sessions.handle_hello((from, hello), &mut self.random, self.now);
         self.has_progress |= changes.has_progressed;
         if changes.has_restarted {
             self.end_refills_with(from);
         }
-        if changes.has_new_challenge && hello.has_recovered && hello.report.term == self.term() {
+        // A follower that is being sent a long message has no heartbeat to answer.
+        let follows = self.leads() && hello.report.has_leader && hello.report.can_write_log;
+        let is_of_term = hello.has_recovered && hello.report.term == self.term();
+        if is_of_term && (changes.has_new_challenge || follows) {
             self.note_alive(from);
         }
         if changes.is_new_challenge {
@@ -77,7 +90,7 @@ impl Member {
         } else if changes.has_new_challenge && self.leads() {
             self.probe(from);
         }
-        if let Some(term) = self.recovery.review(&self.sessions, self.now) {
+        if let Some(term) = self.recovery.review(&self.sessions, self.writer.last, self.now) {
             tracing::info!(term, "the other members have answered");
             self.take_term(term);
         }
@@ -98,7 +111,7 @@ impl Member {
     }
 
     /// Recovers again, as after a restart.
-    pub(super) fn begin_run(&mut self) {
+    pub fn begin_run(&mut self) {
         self.sessions.begin_run(&mut self.random);
         self.recovery = Recovery::new(self.writer.last);
         let term = self.term();
@@ -195,6 +208,7 @@ impl Member {
         };
         if is_welcome {
             self.yield_to_rival(&message);
+            self.appends.handle_message(&message);
             // It fails only for a message that Raft has no use for.
             _ = self.raft.step(message);
         }

@@ -93,17 +93,18 @@ impl Member {
         }
     }
 
-    fn members(&self) -> Vec<MemberStatus> {
+    /// What it knows of each member, itself included.
+    pub fn members(&self) -> Vec<MemberStatus> {
         let me = MemberStatus {
             id: self.me,
             is_linked: true,
-            is_able: self.merit() >= Merit::Able,
+            is_lagging: false,
             applied: Some(self.state.applied_on_disk),
         };
         let others = self.sessions.others.iter().map(|other| MemberStatus {
             id: other.id,
             is_linked: other.report_at(self.now).is_some(),
-            is_able: other.report_at(self.now).is_some_and(|report| report.merit >= Merit::Able),
+            is_lagging: other.is_lagging(self.now),
             applied: other.hello.map(|hello| hello.report.applied),
         });
         let mut members = Vec::from_iter(others.chain([me]));

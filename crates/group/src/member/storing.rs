@@ -102,11 +102,12 @@ impl Member {
         batch.messages.into_iter().for_each(|message| self.send_raft(message));
     }
 
-    fn send_raft(&mut self, message: RaftMessage) {
+    fn send_raft(&mut self, mut message: RaftMessage) {
         let other = self.sessions.by_raft_id(message.to).expect("Raft knows only the members");
         if message.msg_type == MessageType::MsgSnapshot {
             self.begin_refill(other.id, Position::of(message.get_snapshot()));
         } else if let Some(hello) = other.hello {
+            self.appends.strip_repeat(&mut message);
             let (epoch, echo) = (self.sessions.epoch, hello.challenge);
             self.sends
                 .push_back((other.id, Message::Raft { epoch, echo, message: Box::new(message) }));

@@ -7,6 +7,7 @@ mod reading;
 mod restarts;
 mod scenes;
 mod stalls;
+mod upgrades;
 mod world;
 
 use std::cell::Cell;

@@ -99,3 +99,37 @@ fn four_of_five_elect_a_leader_although_the_longest_log_has_died_again() {
         world.heal_and_check();
     }
 }
+
+#[test]
+fn two_bad_disks_of_five_do_not_vouch_for_each_other() {
+    for seed in 0..8 {
+        let (mut world, at) = working(5, seed);
+        let are_empty = seed % 2 == 0;
+        at[3..].iter().for_each(|at| world.kill(*at));
+        let disks = [1, 2].map(|nth| world.machines[at[nth]].disk.clone());
+        assert!(world.commits_within(SECOND));
+        world.isolate(at[0]);
+        for (at, disk) in at[1..].iter().zip(disks) {
+            restart(&mut world, *at, Some(if are_empty { Disk::default() } else { disk }));
+        }
+        at[3..].iter().for_each(|at| world.start(*at));
+        // Only an empty disk is known to be bad, so only that is a reason to wait for good.
+        world.run_for(if are_empty { 5 * SECOND } else { SECOND * 9 / 10 });
+        assert!(at[1..].iter().all(|at| !world.member(*at).may_judge()), "seed {seed}");
+        world.heal_and_check();
+    }
+}
+
+#[test]
+fn four_of_five_that_restart_together_go_on_with_one_empty_disk() {
+    for seed in 0..8 {
+        let (mut world, at) = working(5, seed);
+        at.iter().for_each(|at| world.kill(*at));
+        world.machines[at[1]].disk = Disk::default();
+        at[1..].iter().for_each(|at| world.start(*at));
+        assert!(world.commits_within(3 * SECOND), "seed {seed}");
+        world.run_for(SECOND);
+        assert!(world.member(at[1]).is_whole(), "seed {seed}");
+        world.heal_and_check();
+    }
+}

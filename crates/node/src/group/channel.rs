@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 
 use ferro_group::MAX_MESSAGE_BYTES;
 use ferro_relay::Outbox;
-use ferro_wire::group::{GroupMessage, MAX_PART_BYTES};
+use ferro_wire::group::GroupMessage;
 use ferro_wire::{LinkId, Message, WireError};
 
 /// What may be sent and not yet read. The transport ends a link that has four times as much queued.
 const WINDOW_BYTES: usize = 8 << 20;
+/// Each part shows that its sender is alive, and a link of 1 Mbit/s carries one within an election timeout.
+const PART_BYTES: usize = 16 << 10;
 /// A member that does not read must not fill this one's memory. The log allows any message to be lost.
 const MAX_QUEUED_BYTES: usize = 2 * MAX_MESSAGE_BYTES;
 
@@ -78,11 +80,11 @@ impl Channel {
         while self.unread_bytes < WINDOW_BYTES
             && let Some(message) = self.queue.front_mut()
         {
-            let is_last = message.len() - self.offset <= MAX_PART_BYTES;
+            let is_last = message.len() - self.offset <= PART_BYTES;
             let bytes = match is_last {
                 true if self.offset == 0 => std::mem::take(message),
                 true => message.split_off(self.offset),
-                false => message[self.offset..][..MAX_PART_BYTES].to_vec(),
+                false => message[self.offset..][..PART_BYTES].to_vec(),
             };
             self.unread_bytes += bytes.len();
             self.queued_bytes -= bytes.len();
@@ -104,13 +106,13 @@ mod tests {
 
     #[test]
     fn messages_larger_than_the_window_arrive_whole_and_in_order() {
-        let lengths = [1, MAX_PART_BYTES, MAX_PART_BYTES + 1, 3 * WINDOW_BYTES, 5];
+        let lengths = [1, PART_BYTES, PART_BYTES + 1, 3 * WINDOW_BYTES, 5];
         let sent = lengths.map(|len| Vec::from_iter((0..len).map(|at| (at % 251) as u8)));
         let (mut sender, mut receiver) = (Channel::new(LinkId(1)), Channel::new(LinkId(2)));
         let (mut out, mut received) = (Outbox::default(), Vec::new());
         sent.iter().for_each(|message| sender.send(message.clone(), &mut out));
         while let Some(LinkAction::Send { message: Message::Group(message), .. }) = out.poll() {
-            assert!(sender.unread_bytes < WINDOW_BYTES + MAX_PART_BYTES);
+            assert!(sender.unread_bytes < WINDOW_BYTES + PART_BYTES);
             match message {
                 GroupMessage::Part { is_last, bytes } => {
                     received.extend(receiver.handle_part(is_last, bytes, &mut out).unwrap())

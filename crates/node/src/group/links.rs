@@ -35,6 +35,8 @@ struct Route {
     stage: Stage,
     /// When to dial, or to give up on the link.
     due: Moment,
+    /// When its last link came up.
+    since: Moment,
 }
 
 #[derive(Debug)]
@@ -72,13 +74,19 @@ impl MemberLinks {
     pub(super) fn new(me: NodeId, members: &[Contact], network: u64, now: Moment) -> Self {
         let others = members.iter().filter(|contact| contact.id != me);
         let routes = others
-            .map(|contact| Route { contact: *contact, stage: Stage::Down, due: now })
+            .map(|contact| Route { contact: *contact, stage: Stage::Down, due: now, since: now })
             .collect();
         Self { me, network, routes, unopened: BTreeMap::new(), checked_at: now }
     }
 
     pub(super) fn owns(&self, link: LinkId) -> bool {
         self.routes.iter().any(|route| route.link() == Some(link))
+    }
+
+    /// Since when the newest of the links has been up, if any is.
+    pub(super) fn newest_since(&self) -> Option<Moment> {
+        let up = self.routes.iter().filter(|route| matches!(route.stage, Stage::Up(_)));
+        up.map(|route| route.since).max()
     }
 
     pub(super) fn handle_timeout(
@@ -156,11 +164,14 @@ impl MemberLinks {
         route.due = now + DEAD_AFTER;
         let outcome = match (&mut route.stage, message) {
             (Stage::Opening(_), message) if message == opening => {
-                route.stage = Stage::Up(Channel::new(link));
+                (route.stage, route.since) = (Stage::Up(Channel::new(link)), now);
                 member.handle_link_up(id);
                 Ok(())
             }
             (Stage::Up(channel), Message::Group(GroupMessage::Part { is_last, bytes })) => {
+                if !is_last {
+                    member.handle_part(id);
+                }
                 let whole = channel.handle_part(is_last, bytes, out);
                 whole.and_then(|whole| {
                     whole.map_or(Ok(()), |bytes| member.handle_message(id, &bytes))

@@ -35,6 +35,10 @@ impl Log for Group {
         self.member.lacks_block()
     }
 
+    fn awaits_upgrade(&self) -> bool {
+        self.member.awaits_upgrade()
+    }
+
     fn is_complete(&self) -> bool {
         self.member.is_log_complete()
     }
@@ -45,6 +49,10 @@ impl Log for Group {
 
     fn confirm(&mut self) -> u64 {
         self.member.confirm()
+    }
+
+    fn members(&self) -> Vec<NodeId> {
+        self.member.members().iter().map(|member| member.id).collect()
     }
 
     fn behind(&self, index: u64) -> Vec<NodeId> {

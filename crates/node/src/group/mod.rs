@@ -2,6 +2,7 @@
 
 mod barriers;
 mod channel;
+mod leaps;
 mod links;
 mod log;
 
@@ -12,10 +13,11 @@ use ferro_group::{Applied, Event, Fitness, LogLimits, Member, StoredLog};
 use ferro_relay::Outbox;
 use ferro_relay::peers::Membership;
 use ferro_saved::Saved;
-use ferro_wire::{Contact, LinkId, Message, Moment, NodeId};
+use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId};
 use rand::Rng;
 
 use self::barriers::Barriers;
+use self::leaps::Leaps;
 use self::links::MemberLinks;
 use crate::restored::restored_run;
 use crate::{CallId, Output, StorageError};
@@ -35,6 +37,7 @@ pub struct GroupSettings {
 pub(crate) struct Group {
     pub(crate) member: Member,
     links: MemberLinks,
+    leaps: Leaps,
     barriers: Barriers,
     /// The saved packages have more to be fed, and are only giving other inputs a turn.
     has_backlog: bool,
@@ -64,6 +67,7 @@ impl Group {
         (!members.is_empty()).then(|| Self {
             member: Member::new(settings, log, applied, seeds.random(), now),
             links: MemberLinks::new(me.id, &members, me.network.id, now),
+            leaps: Leaps::default(),
             barriers: Barriers::default(),
             has_backlog: false,
             is_log_failing: false,
@@ -82,9 +86,15 @@ impl Group {
         fitness: Option<Fitness>,
         is_active: bool,
         outbox: &mut Outbox,
-        now: Moment,
+        clock @ Clock { now, .. }: Clock,
     ) {
         self.member.handle_timeout(now);
+        if self.leaps.review(clock, self.links.newest_since()) {
+            tracing::warn!(
+                "the clock has leapt and the links are new, so this may be a resumed snapshot"
+            );
+            self.member.begin_run();
+        }
         if let Some(fitness) = fitness {
             self.has_offered =
                 self.member.is_caught_up() && (self.has_offered || fitness.has_offered);

@@ -51,7 +51,7 @@ impl Node {
                 group.handle_failed_read(now);
             }
             group.member.set_work(work);
-            group.tick(fitness, self.peers.is_active(), &mut self.outbox, now);
+            group.tick(fitness, self.peers.is_active(), &mut self.outbox, self.clock);
         }
     }
 

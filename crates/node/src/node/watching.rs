@@ -26,10 +26,7 @@ impl Node {
 
     pub(super) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
         match arming.vet(&self.pool, &self.chain) {
-            Ok(Ok(armed)) => match self.saved.void_arming(&armed, routing) {
-                Some(void) => self.reply(id, Reply::Saved(void)),
-                None => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
-            },
+            Ok(Ok(armed)) => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
             Ok(Err(refusal)) => self.reply(id, Reply::Saved(SavedReply::Judged(Err(refusal)))),
             Err(why) => self.reply(id, Reply::Saved(SavedReply::Ladder(Err(why)))),
         }

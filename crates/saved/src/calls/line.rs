@@ -57,6 +57,8 @@ impl Halt {
 pub(super) struct Footprint {
     claims: SmallVec<[u64; 6]>,
     parents: SmallVec<[u64; 4]>,
+    /// Whether a wallet has made the call. A firing is no call of its.
+    pub is_wallets: bool,
 }
 
 impl Footprint {
@@ -69,6 +71,7 @@ impl Footprint {
 #[derive(Debug)]
 struct QueuedCall<T> {
     claims: SmallVec<[u64; 6]>,
+    is_wallets: bool,
     batch: Option<BatchId>,
     /// Present while the call may not start, or is held.
     call: Option<T>,
@@ -128,11 +131,25 @@ impl<T> CallQueue<T> {
             self.last_claimant.insert(*hash, ticket);
         }
         let (call, ready) = if waits_for == 0 { (None, Some(call)) } else { (Some(call), None) };
+        let Footprint { claims, is_wallets, .. } = footprint;
         let place =
-            QueuedCall { claims: footprint.claims, batch, call, waits_for, followers: Vec::new() };
+            QueuedCall { claims, is_wallets, batch, call, waits_for, followers: Vec::new() };
         self.places.insert(ticket, place);
         self.batches.extend(batch.map(|batch| (batch, ticket)));
         ready.map(|call| (ticket, call))
+    }
+
+    /// Whether a wallet's call names one of `txs`, or spends one of their coins.
+    pub(super) fn is_claimed_by_wallet<'a>(&self, txs: impl Iterator<Item = &'a Tx>) -> bool {
+        let footprint = self.footprint(txs, None);
+        let claimed = footprint.claims.iter().filter(|hash| self.last_claimant.get(hash).is_some());
+        let claimed = BTreeSet::from_iter(claimed);
+        let wallets = self.places.values().filter(|place| place.is_wallets);
+        !claimed.is_empty() && wallets.flat_map(|it| &it.claims).any(|it| claimed.contains(it))
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.places.is_empty()
     }
 
     /// Whether the calls before this one in its batch have all left.

@@ -145,6 +145,7 @@ impl Calls {
         let paired = self.pairing(submitter).pair(id, request.clone(), cx.chain, cx.clock.now);
         let mut footprint = self.footprint(&paired.request);
         let least_stamp = least_stamp.max(self.floor);
+        footprint.is_wallets = submitter == Submitter::Wallet;
         let mut position = self.sequencer.position(routing, batch, least_stamp, cx.clock);
         position.premise = premise.map(|premise| *premise);
         if position.is_parked() && cx.log.is_some() {
@@ -154,6 +155,15 @@ impl Calls {
         let call = Waiting { id, request, submitter, position, is_adoption: false, is_free };
         let ready = self.line.enter(footprint, batch, Step::Judge(call));
         self.advance(ready, reconciler, cx);
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.line.is_empty()
+    }
+
+    /// See [`CallQueue::is_claimed_by_wallet`].
+    pub(super) fn has_wallets_call_on<'a>(&self, txs: impl Iterator<Item = &'a Tx>) -> bool {
+        self.line.is_claimed_by_wallet(txs)
     }
 
     pub(super) fn handle_ancestor(

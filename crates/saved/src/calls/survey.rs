@@ -147,7 +147,7 @@ impl Survey {
             let (entry, rival) = (&catalog[slot], records.get(slot)?);
             let outbids =
                 |rung: u8| Some(margin_sat(record, (&rival, rung.into()), value_sat)? > 0);
-            match (outbids(0), is_later(entry)) {
+            match (outbids(0), is_later(entry) && !knew_arming_of(record, &rival)) {
                 (None, _) | (Some(false), true) => {}
                 (Some(true), true) => self.spares.push(slot),
                 (Some(ends), false) => {
@@ -213,6 +213,12 @@ impl Survey {
         self.ends.extend(ends.into_iter().filter(|slot| is_live(&records.catalog[*slot])));
         Ok(())
     }
+}
+
+/// Whether a call to a group came after the arming of a fired record. Its firing may reach the log at any time.
+fn knew_arming_of(call: &Record, fired: &Record) -> bool {
+    let after = call.after.filter(|_| call.fuse.is_none() && !call.is_remainder);
+    after.zip(fired.fuse.as_ref()).is_some_and(|(after, fuse)| fuse.call_index <= after)
 }
 
 /// Whether the one that a record was [`ended_by`](Survey::ended_by) is no bump or copy.

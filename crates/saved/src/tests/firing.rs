@@ -104,8 +104,10 @@ fn an_arming_and_an_abandonment_at_once_leave_a_record_that_fires_or_none() {
             let abandonment = early.unwrap_or_else(|| abandon(&mut rig));
             assert!(matches!(rig.reply(abandonment), Reply::Abandoned(Ok(()))));
             assert_eq!(rig.state(&tx), is_armed_last.then_some(PackageState::Armed));
-            let late = rig.saved.void_arming(&armed, Some(Routing { after: 0, is_parked: false }));
-            assert!(matches!(late, Some(Reply::Void { has_ended: true, .. })));
+            let routing = Some(Routing { after: 0, is_parked: false });
+            rig.saved.handle_watch(CallId(0), crate::WatchChange::arm(armed.clone()), routing);
+            let late = rig.reply(CallId(0));
+            assert!(matches!(late, Reply::Void { has_ended: true, .. }));
             assert!(rig.relay(&[&cheat()]));
             rig.settle();
             rig.log.is_some().then(|| rig.commit());

@@ -1,5 +1,7 @@
 //! One member, beside a log that commits when it is told to. The simulator runs whole groups.
 
+mod failed_reads;
+
 use ferro_group::Restraint;
 use ferro_wire::NodeId;
 
@@ -52,6 +54,10 @@ impl Log for TestLog {
     fn confirm(&mut self) -> u64 {
         self.tokens += 1;
         self.tokens
+    }
+
+    fn members(&self) -> Vec<NodeId> {
+        vec![NodeId([0; 32])]
     }
 
     fn behind(&self, _: u64) -> Vec<NodeId> {

@@ -116,10 +116,13 @@ impl Arming {
         self.parents().into_iter().filter(|txid| is_missing(txid, pool, chain)).collect()
     }
 
+    pub(super) fn all_txs(&self) -> impl Iterator<Item = &Tx> {
+        self.txs.iter().chain(self.ladder.iter().flat_map(|(children, _)| children))
+    }
+
     /// What any of its transactions spends.
     pub(crate) fn coins(&self) -> impl Iterator<Item = OutPoint> {
-        let children = self.ladder.iter().flat_map(|(children, _)| children);
-        self.txs.iter().chain(children).flat_map(Tx::outpoints)
+        self.all_txs().flat_map(Tx::outpoints)
     }
 
     /// Tells whether its locks would have ended at a tip of some height and median time, if its unconfirmed

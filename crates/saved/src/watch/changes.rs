@@ -4,7 +4,6 @@
 //! has every change before it. A long call goes in parts, with other work in between.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_wire::Moment;
@@ -12,18 +11,17 @@ use ferro_wire::Moment;
 use super::codec::Codec;
 use super::draft::{PendingEntry, Quota};
 use super::entry::{Entry, Removals, Replaced};
+use super::lateness::is_overtaken;
 use super::request::{Source, WatchChange};
 use super::table::Table;
 use crate::calls::Calls;
 use crate::context::Context;
+use crate::log::patience_for;
 use crate::record::Premise;
 use crate::records::Records;
 use crate::{
     AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId,
 };
-
-/// How long a call waits for a majority.
-const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Changes {
     /// The RPC server bounds these.
@@ -45,6 +43,8 @@ struct Waiting {
     change: WatchChange,
     /// Whether an earlier entry has taken a part of it.
     is_begun: bool,
+    /// How many rows those entries have disarmed.
+    disarmed_before: usize,
 }
 
 struct UnderWay {
@@ -78,7 +78,7 @@ impl Changes {
 
     pub fn push(&mut self, id: Option<CallId>, change: WatchChange, routing: Option<Routing>) {
         let after = routing.map(|routing| routing.after);
-        self.waiting.push_back(Waiting { id, after, change, is_begun: false });
+        self.waiting.push_back(Waiting { id, after, change, is_begun: false, disarmed_before: 0 });
     }
 
     /// Whether a change that no client has asked for is not over.
@@ -116,10 +116,11 @@ impl Changes {
         &mut self,
         table: &Table,
         removals: &Removals,
-        (calls, records): (&mut Calls, &mut Records),
+        (line, records): (&mut Calls, &mut Records),
         cx: &mut Context<'_>,
     ) {
-        let mut may_judge = cx.log.as_ref().is_none_or(|log| log.may_judge());
+        let mut may_judge =
+            cx.log.as_ref().is_none_or(|log| log.may_judge() && !log.awaits_upgrade());
         if let Some(UnderWay { way: Way::Logged { until, .. }, calls, .. }) = &mut self.under_way
             && *until <= cx.clock.now
         {
@@ -143,7 +144,8 @@ impl Changes {
             return;
         }
         self.quota.fired_bytes = records.stats().fired_bytes;
-        let (entry, calls) = self.draft((table, removals, records), calls.timestamp(cx.clock), cx);
+        let now = line.timestamp(cx.clock);
+        let (entry, calls) = self.draft((table, removals, records), (line, now), cx);
         if calls.is_empty() {
             return;
         }
@@ -153,10 +155,13 @@ impl Changes {
             // Even an empty entry is logged: a leader that has been replaced would answer from the past.
             Some(log) => {
                 let bytes = entry.shifted(-i64::from(table.own.end.0)).encode();
-                let until = cx.clock.now + PATIENCE;
+                let until = cx.clock.now + patience_for(&bytes);
                 let Some(index) = log.propose(bytes.clone()) else {
                     return self.fail(calls, || Reply::NotLeader);
                 };
+                let disarmed =
+                    calls.iter().flat_map(|call| &call.change.disarmed[call.disarmed_before..]);
+                line.note_disarming(index, disarmed.map(|(txid, _)| *txid));
                 Way::Logged { index, bytes, until }
             }
             None if entry.rows.is_empty() && entry.findings.is_empty() => {
@@ -228,7 +233,7 @@ impl Changes {
     fn draft(
         &mut self,
         state: (&Table, &Removals, &Records),
-        now: Timestamp,
+        (line, now): (&Calls, Timestamp),
         cx: &Context<'_>,
     ) -> (Entry, Vec<Waiting>) {
         let mut draft = PendingEntry::new(state, (now, self.fresh_id), cx);
@@ -236,6 +241,14 @@ impl Changes {
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
         {
+            let arming = call.change.next_item().and_then(|item| item.armed()).zip(call.after);
+            if call.change.source == Source::Call
+                && arming.is_some_and(|(armed, after)| is_overtaken(armed, after, line, state.2))
+            {
+                let void = Reply::Void { committed: draft.entry.judged_at, has_ended: true };
+                self.replies.extend(call.fail(void));
+                continue;
+            }
             let quota = (!call.is_begun && call.id.is_some()).then_some(self.quota);
             match draft.add(&mut call.change, call.after, quota) {
                 Ok(()) => calls.push(call),
@@ -247,7 +260,8 @@ impl Changes {
 
     fn succeed(&mut self, mut calls: Vec<Waiting>, table: &Table) {
         if let Some(long) = calls.pop_if(|call| !call.change.steps.is_empty()) {
-            self.waiting.push_front(Waiting { is_begun: true, ..long });
+            let disarmed_before = long.change.disarmed.len();
+            self.waiting.push_front(Waiting { is_begun: true, disarmed_before, ..long });
         }
         for (id, change) in calls.into_iter().filter_map(|call| Some((call.id?, call.change))) {
             if change.source == Source::Copy {

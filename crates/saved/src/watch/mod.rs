@@ -22,6 +22,7 @@ mod deadline;
 mod draft;
 mod entry;
 mod export;
+mod lateness;
 mod lifting;
 mod listing;
 mod order;
@@ -315,6 +316,12 @@ impl Watcher {
     pub fn may_hold(&self, txid: Txid, store: &Store) -> bool {
         self.changes.arms(txid)
             || !self.table.holding(txid, store).is_ok_and(|rows| rows.is_empty())
+    }
+
+    /// Whether the row is still here from which this record has fired.
+    pub fn has_row_of(&self, fired: &Record, store: &Store) -> bool {
+        let rows = fired.names().last().and_then(|txid| self.table.holding(txid, store).ok());
+        rows.iter().flatten().any(|(_, row)| row.stamp == fired.called_at())
     }
 
     pub fn handle_deposed(&mut self) {

@@ -116,13 +116,9 @@ fn a_watchtower_s_group_answers_as_one_node_and_shows_nothing_that_has_ended() {
 }
 
 #[test]
-#[should_panic(expected = "known bug arming-in-doubt-lands-out-of-order")]
 fn a_watchtower_s_calls_in_doubt_undo_no_later_call() {
-    let passes = |seed| sim(&format!("tower --seed {seed}")).passed();
-    assert!(
-        [300_018, 300_003].into_iter().all(passes),
-        "known bug arming-in-doubt-lands-out-of-order"
-    );
+    let seeds = [300_018, 300_003, 300_048, 200_220, 400_160, 400_768];
+    seeds.into_par_iter().for_each(|seed| _ = assert_passes(&format!("tower --seed {seed}")));
 }
 
 /// Only then do the small pools that this seed draws turn thousands of payments away.

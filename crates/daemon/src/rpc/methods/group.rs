@@ -20,7 +20,7 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{node_id, listen, run, committed, network, ready, readable, may_be_stale, \
                  tip: {hash, height, chainwork}, \
                  max_request_bytes, warnings, unreliable, group: {id, role, term, leader, committed, applied, parked, \
-                 fit, awaited, members: [{id, linked, applied}], trouble: {reason, advice}}}`. `unreliable` says why \
+                 fit, awaited, members: [{id, linked, lagging, applied}], trouble: {reason, advice}}}`. `unreliable` says why \
                  wallets cannot count on its records, or is null. `group` is \
                  null on a lone node. `role` is `leader`, `follower`, `candidate`, `recovering` while \
                  the `awaited` members have yet to answer, or `catching-up`. `parked` counts the records \
@@ -88,6 +88,7 @@ fn group_info(status: GroupStatus, parked: u64) -> GroupInfo {
     let members = status.members.iter().map(|member| MemberInfo {
         id: member.id.to_string(),
         linked: member.is_linked,
+        lagging: member.is_lagging,
         applied: member.applied,
     });
     GroupInfo {

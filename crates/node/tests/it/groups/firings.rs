@@ -71,14 +71,7 @@ fn abandonarmed_that_waits_for_a_member_does_not_end_a_later_arming() {
 
 #[test]
 fn a_member_that_is_refilled_hands_in_no_firing_of_a_disarmed_record() {
-    let (mut group, cheat) = (Group::new(20), spend(Utxo::genesis(1), 500));
-    for host in MEMBERS {
-        let limits = &mut group.rig.hosts[host].settings.group.limits;
-        (limits.compaction_entries, limits.absent_bytes) = (1, 0);
-        group.rig.stop(host);
-        group.rig.start(host);
-    }
-    group.run_ms(5_000);
+    let (mut group, cheat) = (Group::with_short_log(20), spend(Utxo::genesis(1), 500));
     let ((justice, arming), [leader, other, away]) = (justice_of(&cheat), group.roles());
     group.arm(arming.clone());
     group.call_leader(Call::Abandon(justice.txid()));
@@ -91,4 +84,45 @@ fn a_member_that_is_refilled_hands_in_no_firing_of_a_disarmed_record() {
     group.rig.cuts.clear();
     group.run_ms(3_000);
     assert_eq!(MEMBERS.map(|host| group.state(host, &justice)), [None; 3]);
+}
+
+#[test]
+fn no_firing_is_logged_behind_the_end_of_its_row() {
+    for early_ms in (0..40).step_by(10) {
+        let (mut group, cheat) = (Group::new(25), spend(Utxo::genesis(1), 500));
+        let ((justice, arming), [leader, follower, _]) = (justice_of(&cheat), group.roles());
+        group.arm(arming);
+        group.run_ms(500);
+        group.rig.call(leader, Call::Abandon(justice.txid()));
+        group.run_ms(early_ms);
+        group.generate(vec![cheat]);
+        // It dies between the two halves of the abandonment.
+        while group.rig.node(leader).watch_stats().armed > 0 {
+            group.rig.turn(group.rig.now + Duration::from_secs(1));
+        }
+        group.rig.kill(leader, 0);
+        group.run_ms(3_000);
+        assert_eq!(group.state(follower, &justice), None, "{early_ms}");
+    }
+}
+
+#[test]
+fn a_stream_of_disarmings_keeps_no_other_firing_out_of_the_log() {
+    let (mut group, cheat) = (Group::new(26), spend(Utxo::genesis(1), 500));
+    let (leader, coins) = (group.roles()[0], 100..200);
+    group.arm(justice_of(&cheat).1);
+    for coin in coins.clone() {
+        let arming = justice_of(&spend(Utxo::genesis(coin), 500)).1;
+        group.arm(Arming { funding: Some(genesis_outpoint(coin)), ..arming });
+    }
+    MEMBERS.into_iter().for_each(|it| group.rig.hosts[it].saved.delay = Duration::from_millis(50));
+    for coin in coins {
+        group.rig.call(leader, Call::Watch(WatchChange::disarm_channel(genesis_outpoint(coin))));
+        group.run_ms(20);
+        if coin == 110 {
+            group.generate(vec![cheat.clone()]);
+        }
+    }
+    let stats = group.rig.node(leader).saved_stats();
+    assert_eq!((stats.parked, stats.pooled), (0, 1));
 }

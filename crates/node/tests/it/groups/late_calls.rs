@@ -50,3 +50,18 @@ fn a_late_batch_does_not_abandon_what_a_later_call_has_saved() {
     }
     assert_eq!(group.state(group.roles()[0], &tx), Some(PackageState::Pooled));
 }
+
+#[test]
+fn a_late_arming_does_not_pass_an_abandonment_that_is_being_committed() {
+    for late_ms in [0, 20, 100] {
+        let (mut group, cheat) = (Group::new(24), spend(Utxo::genesis(1), 500));
+        let (justice, leader) = (spend(Utxo::of(&cheat, 0), 5_000), group.roles()[0]);
+        let routing = Routing { after: group.rig.node(leader).committed(), is_parked: false };
+        group.rig.call(leader, Call::Routed(routing, Call::Abandon(justice.txid()).into()));
+        group.run_ms(late_ms);
+        let arming = Arming { txs: vec![justice.clone()], ladder: None, funding: None };
+        group.rig.call(leader, Call::Routed(routing, Call::Arm(arming).into()));
+        group.run_ms(1_000);
+        assert_eq!(group.state(leader, &justice), None, "{late_ms}");
+    }
+}

@@ -1,10 +1,12 @@
 //! A builder and a group of three, judged by the replies and by what the builder is shown.
 
+mod bumps;
 mod climbing;
 mod failed_reads;
 mod firings;
 mod forming;
 mod late_calls;
+mod leaps;
 mod resuming;
 mod returns;
 mod slow_links;
@@ -39,6 +41,19 @@ impl Group {
         group.rig.group_delay = Some(Duration::from_millis(21));
         group.run_ms(15_000);
         group.mine(Vec::new());
+        group
+    }
+
+    /// One that keeps no entry for a member that is away.
+    fn with_short_log(seed: u64) -> Self {
+        let mut group = Self::new(seed);
+        for host in MEMBERS {
+            let limits = &mut group.rig.hosts[host].settings.group.limits;
+            (limits.compaction_entries, limits.absent_bytes) = (1, 0);
+            group.rig.stop(host);
+            group.rig.start(host);
+        }
+        group.run_ms(5_000);
         group
     }
 
@@ -82,9 +97,13 @@ impl Group {
     }
 
     fn mine(&mut self, txs: Vec<Tx>) {
+        self.generate(txs);
+        self.run_ms(100);
+    }
+
+    fn generate(&mut self, txs: Vec<Tx>) {
         let call = BlockCall::Generate { payout: Script::faucet(), txs: Some(txs), submit: true };
         self.call(BUILDER, Call::Block(call));
-        self.run_ms(100);
     }
 
     fn state(&mut self, host: usize, tx: &Tx) -> Option<PackageState> {

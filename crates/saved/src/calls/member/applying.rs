@@ -45,7 +45,7 @@ impl Calls {
             }
         }
         match own.map(|own| std::mem::replace(own, LogEntry::Share(Vec::new()))).or(decoded) {
-            None => {}
+            None | Some(LogEntry::RollCall(_) | LogEntry::Present(_)) => {}
             Some(LogEntry::Save { records, ends }) => {
                 let added =
                     save(index, records.into_iter().zip(copies), &ends, is_own, reconciler, cx);
@@ -62,6 +62,7 @@ impl Calls {
         }
         reconciler.records.store.set_applied(index);
         self.finish_proposal((index, is_own), reconciler, cx);
+        self.forget_disarmed(index);
         Ok(())
     }
 

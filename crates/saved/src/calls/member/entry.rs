@@ -1,9 +1,10 @@
 //! The entries of a group's log. Each is effects: applying one asks neither the pool nor the chain.
 //!
-//! A member's note to the leader has the same form. It is the entry that the member would like to see.
+//! A member's note to the leader has the same form. It is the entry that the member would like to see, or a part of a
+//! [roll call](super::climbing).
 
 use ferro_chain::Tx;
-use ferro_wire::{Reader, WireError, Writer};
+use ferro_wire::{Moment, Reader, WireError, Writer};
 
 use crate::disk::format::{Body, RecordState, Serial};
 
@@ -18,6 +19,10 @@ pub(super) enum LogEntry {
     Expire(Vec<Serial>),
     /// Records may need these ancestors.
     Share(Vec<Tx>),
+    /// Only in a note: the leader asks for the parked calls, at this moment of its own clock.
+    RollCall(Moment),
+    /// Only in a note: a member has handed those in.
+    Present(Moment),
 }
 
 impl LogEntry {
@@ -34,6 +39,8 @@ impl LogEntry {
                 .list(climbs, |bytes, (serial, rung)| write_serial(bytes, serial).u8(*rung)),
             Self::Expire(serials) => bytes.u8(3).list(serials, write_serial),
             Self::Share(ancestors) => bytes.u8(4).list(ancestors, Writer::tx),
+            Self::RollCall(at) => bytes.u8(5).u64(at.as_micros()),
+            Self::Present(at) => bytes.u8(6).u64(at.as_micros()),
         };
         bytes
     }
@@ -50,6 +57,8 @@ impl LogEntry {
             ),
             3 => Self::Expire(reader.list(usize::MAX, read_serial)?),
             4 => Self::Share(reader.list(usize::MAX, Reader::tx)?),
+            5 => Self::RollCall(Moment::from_micros(reader.u64()?)),
+            6 => Self::Present(Moment::from_micros(reader.u64()?)),
             _ => return Err(WireError::Invalid("kind of entry")),
         };
         reader.finish().map(|()| entry)

@@ -2,9 +2,12 @@
 //!
 //! A fired record is shown at once, and is only parked until its turn comes to be adopted. Its wallet may have
 //! seen it by then, and mean a bump or `abandonarmed` to treat it as the ordinary record that it is.
+//!
+//! Once the end of its row has been proposed, it is too late for that.
 
 use std::collections::BTreeSet;
 
+use ferro_chain::Txid;
 use ferro_pool::blockers::Subject;
 
 use super::log;
@@ -13,8 +16,37 @@ use crate::calls::Calls;
 use crate::context::Context;
 use crate::fork::Fork;
 use crate::reconciler::Reconciler;
+use crate::record::Record;
+
+/// The armed rows whose ends this leader has proposed, for as long as an earlier firing may be in its line.
+#[derive(Default)]
+pub(super) struct Disarmed {
+    /// One of each.
+    txids: BTreeSet<Txid>,
+    last_index: u64,
+}
+
+impl Disarmed {
+    pub fn covers(&self, record: &Record) -> bool {
+        record.fuse.is_some() && record.names().any(|txid| self.txids.contains(&txid))
+    }
+}
 
 impl Calls {
+    /// The entry at `index` ends the armed rows that have these transactions.
+    pub(crate) fn note_disarming(&mut self, index: u64, txids: impl Iterator<Item = Txid>) {
+        for txid in txids {
+            self.member.disarmed.txids.insert(txid);
+            self.member.disarmed.last_index = index;
+        }
+    }
+
+    pub(super) fn forget_disarmed(&mut self, applied: u64) {
+        if self.member.disarmed.last_index <= applied && self.member.adoption.in_line == 0 {
+            self.member.disarmed.txids.clear();
+        }
+    }
+
     /// Proposes the fired records that have any of these subjects. Returns whether one is on its way to the log.
     pub(crate) fn log_firings(
         &mut self,

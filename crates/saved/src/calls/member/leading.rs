@@ -10,6 +10,7 @@ use ferro_chain::Tx;
 use ferro_pool::blockers::Subject;
 use ferro_wire::{Moment, NodeId};
 
+use super::climbing::{may_climb, show_logged_rung};
 use super::entry::LogEntry;
 use super::{Member, log};
 use crate::calls::apply::admit;
@@ -17,17 +18,20 @@ use crate::calls::draft::{PendingRecord, Then};
 use crate::calls::effects::remainders;
 use crate::calls::line::{Halt, Ticket};
 use crate::calls::pairing::Paired;
+use crate::calls::relations::Handle;
 use crate::calls::request::{ImportOutcome, Request};
 use crate::calls::stop::Stop;
 use crate::calls::{Calls, Checking, Step, Waiting};
-use crate::catalog::Entry;
+use crate::catalog::{Catalog, Entry};
 use crate::context::Context;
-use crate::disk::format::Serial;
+use crate::disk::Store;
+use crate::disk::format::{Body, Serial};
+use crate::log::patience_for;
 use crate::reconciler::Reconciler;
-use crate::record::Record;
+use crate::record::{Record, RecordKind};
 use crate::{CallId, Reply};
 
-/// How long a call waits for a majority. Its router has parked it long before.
+/// How long a call that logs nothing waits for a majority.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How long an abandonment then waits for the members that are linked and have yet to apply it.
 const PATIENCE_FOR_ALL: Duration = Duration::from_millis(300);
@@ -57,6 +61,8 @@ pub(super) enum Outcome {
     Proposed(u64, Reply),
     /// It must be judged again after some proposal.
     Blocked,
+    /// It must be judged again at once.
+    Outdated,
 }
 
 impl Member {
@@ -70,6 +76,18 @@ impl Member {
         self.may_judge
             && !reconciler.log_requests.buried.is_empty()
             && !self.proposals.values().rev().any(is_expiry)
+    }
+
+    /// Whether this record is a ladder whose climb is on its way to the log.
+    fn is_climbing(&self, record: Handle, catalog: &Catalog) -> bool {
+        let has_it = |proposal: &Proposal| match &proposal.entry {
+            LogEntry::Climb(climbs) => {
+                climbs.binary_search_by_key(&record.serial, |it| it.0).is_ok()
+            }
+            _ => false,
+        };
+        record.slot(catalog).is_some_and(|slot| catalog[slot].kind == RecordKind::Ladder)
+            && self.proposals.values().any(has_it)
     }
 
     /// The entry at this index, decoded, if it is this leader's own.
@@ -108,6 +126,7 @@ impl Calls {
         };
         match outcome {
             Ok(Outcome::Blocked) => self.member.blocked.push((ticket, Step::Judge(call))),
+            Ok(Outcome::Outdated) => ready.extend([(ticket, Step::Judge(call))]),
             Ok(Outcome::Proposed(index, mut reply)) => {
                 let proposal = self.member.proposals.get_mut(&index).expect("it was just made");
                 proposal.ticket = Some(ticket);
@@ -177,6 +196,15 @@ impl Calls {
         if is_for_now && self.log_firings(coins(), reconciler, cx) {
             return Ok(Outcome::Blocked);
         }
+        if !call.position.is_parked() && record.kind() != RecordKind::Abandonment {
+            for &ended in &draft.relations.ends {
+                if self.member.is_climbing(ended, &reconciler.records.catalog) {
+                    return Ok(Outcome::Blocked);
+                } else if show_logged_rung(ended, reconciler, cx)? {
+                    return Ok(Outcome::Outdated);
+                }
+            }
+        }
         self.propose_draft(draft, None, Some(call), reconciler, cx)
     }
 
@@ -209,6 +237,10 @@ impl Calls {
             return Err(Reply::Parked.into());
         }
         let remainders = remainders(&mut draft, Serial::MAX_PER_ENTRY - 1, reconciler, cx)?;
+        let bodies = || remainders.iter().map(|part| &part.body).chain([&draft.body]);
+        if log(cx).awaits_upgrade() && bodies().any(Body::is_of_second_format) {
+            return Err(Reply::NotLeader.into());
+        }
         let remainders = remainders.into_iter().map(|part| (part.body, part.record_state));
         let ends = draft.relations.ends.iter().map(|old| old.serial).collect();
         let reply = admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
@@ -248,29 +280,32 @@ impl Calls {
     pub(crate) fn handle_note(
         &mut self,
         (from, note): (NodeId, &[u8]),
-        last_disarming: u64,
+        may_adopt: impl Fn(&Record, &Store) -> bool,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
         let records = &reconciler.records;
         match LogEntry::decode(note) {
+            Ok(LogEntry::RollCall(began_at)) if log(cx).leader() == Some(from) => {
+                self.member.roll_call = Some(began_at);
+            }
             _ if !log(cx).may_judge() || self.member.is_stalled() => {}
             Ok(LogEntry::Save { mut records, .. }) => {
-                // It may have fired what it does not yet know to be abandoned. It will ask again for the rest.
-                if last_disarming > 0 && log(cx).behind(last_disarming).contains(&from) {
-                    records.retain(|(body, _)| body.record.fuse.is_none());
-                }
+                records.retain(|(body, _)| may_adopt(&body.record, &reconciler.records.store));
                 self.queue_adoptions(records, reconciler, cx);
             }
-            Ok(LogEntry::Climb(mut climbs)) => {
-                climbs.retain(|climb| self.member.may_climb(*climb, reconciler, cx.clock.now));
-                (!climbs.is_empty()).then(|| self.propose(LogEntry::Climb(climbs), cx));
+            Ok(LogEntry::Climb(climbs)) => {
+                let climbs = climbs.into_iter().filter(|climb| may_climb(*climb, reconciler));
+                climbs.for_each(|climb| self.member.wishes.add(climb, cx.clock.now));
+            }
+            Ok(LogEntry::Present(began_at)) => {
+                self.member.wishes.handle_answer((from, began_at), &log(cx).members());
             }
             Ok(LogEntry::Share(mut ancestors)) => {
                 ancestors.retain(|tx| records.shared.get(&tx.txid()).is_none());
                 (!ancestors.is_empty()).then(|| self.propose(LogEntry::Share(ancestors), cx));
             }
-            Ok(LogEntry::Expire(_)) => {}
+            Ok(LogEntry::Expire(_) | LogEntry::RollCall(_)) => {}
             Err(error) => tracing::warn!(%from, %error, "a member's request cannot be read"),
         }
     }
@@ -301,11 +336,12 @@ impl Calls {
         }
     }
 
-    fn propose(&mut self, entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
+    pub(super) fn propose(&mut self, entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
         let bytes = entry.encode();
         let index = log(cx).may_judge().then(|| log(cx).propose(bytes.clone()))??;
         let (ticket, reply, size, changing, ladder) = Default::default();
-        let until = cx.clock.now + PATIENCE;
+        let ahead = self.member.proposals.values().next_back().map(|proposal| proposal.until);
+        let until = ahead.unwrap_or_default().max(cx.clock.now + patience_for(&bytes));
         let proposal = Proposal { bytes, entry, ticket, reply, size, changing, ladder, until };
         self.member.proposals.insert(index, proposal);
         self.member.first_timely = self.member.first_timely.min(index);

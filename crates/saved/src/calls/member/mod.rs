@@ -5,12 +5,14 @@
 //! |---|---|
 //! | [`entry`] | What an entry is. |
 //! | [`leading`] | Judges calls and notes, and holds their replies. |
+//! | [`climbing`] | Logs a climb once no call is on its way that the ladder would outbid. |
 //! | [`applying`] | Changes the records as a committed entry says. |
 //! | [`parking`] | Keeps records beside the log while there is no leader, and has the next one adopt them. |
 //! | [`firings`] | Logs what the leader has fired, ahead of the calls that bear on it. |
 //! | [`refilling`] | Gives a member that the log has left behind all the records. |
 
 mod applying;
+mod climbing;
 mod entry;
 mod firings;
 mod leading;
@@ -18,23 +20,21 @@ mod parking;
 mod refilling;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use ferro_wire::{Moment, NodeId, WireError};
 
 use super::line::Ticket;
 use super::{Calls, Step};
 use crate::context::Context;
-use crate::disk::format::Serial;
 use crate::log::Log;
 use crate::reconciler::Reconciler;
 use crate::{CallId, Reply, StorageError};
+use climbing::{Wishes, may_climb};
 use entry::LogEntry;
+use firings::Disarmed;
 use leading::Proposal;
 use parking::Adoption;
 
-/// After an election, the bumps that only some members have parked get this long to end their ladders.
-const ADOPTIONS_FIRST: Duration = Duration::from_millis(600);
 /// A note takes no more once it has this much, since nothing on its link can overtake it.
 const BYTES_PER_NOTE: usize = 32 << 10;
 
@@ -52,13 +52,15 @@ pub(super) struct Member {
     /// Abandonments that wait for every member to apply their entries, until their moments.
     abandoning: VecDeque<(u64, Moment, CallId)>,
     adoption: Adoption,
+    disarmed: Disarmed,
     /// What the log said at its last change. A timer cannot ask it.
     has_leader: bool,
     may_judge: bool,
     /// Whether too many notes are on their way to send another.
     awaits_room: bool,
-    /// No ladder climbs before this.
-    climbs_from: Moment,
+    wishes: Wishes,
+    /// The leader's last roll call, until this member has answered it.
+    roll_call: Option<Moment>,
     /// No buried record ends before this.
     expires_from: Moment,
     /// Whether it has yet to look at the log that it started with.
@@ -72,22 +74,9 @@ impl Member {
         Self { is_starting: is_member, ..Self::default() }
     }
 
-    /// A ladder must not outbid its own wallet's bump or other ladder, which is pooled before it is logged.
-    fn may_climb(
-        &self,
-        (serial, rung): (Serial, u8),
-        reconciler: &Reconciler,
-        now: Moment,
-    ) -> bool {
-        let Reconciler { records, ladders, .. } = reconciler;
-        let slot = records.catalog.slot_of(serial).filter(|_| self.climbs_from <= now);
-        slot.is_some_and(|slot| {
-            let entry = &records.catalog[slot];
-            entry.is_wanted()
-                && entry.logged_rung < rung
-                && !records.has_parked_bump(slot)
-                && !ladders.waits_below(slot, rung)
-        })
+    fn may_answer_roll_call(&self, reconciler: &Reconciler) -> bool {
+        let has_parked = reconciler.records.catalog.stats().parked > 0;
+        self.roll_call.is_some() && !(has_parked && self.adoption.has_unsent_call())
     }
 }
 
@@ -103,10 +92,11 @@ impl Calls {
         (member.has_leader, member.may_judge, member.is_starting) = (has_leader, may_judge, false);
         member.awaits_room = false;
         member.adoption.start_over();
-        member.climbs_from = cx.clock.now + ADOPTIONS_FIRST;
+        (member.wishes, member.roll_call) = (Wishes::of_new_leader(cx.clock.now), None);
         self.member.has_unparked = !has_leader && self.park_unapplied(reconciler, cx).is_err();
         if !log(cx).is_leading() {
             self.give_up_proposals(reconciler, cx);
+            self.member.disarmed = Disarmed::default();
         }
     }
 
@@ -117,6 +107,7 @@ impl Calls {
         reconciler.release_withheld(cx);
         self.answer_overdue(reconciler, cx);
         self.handle_progress(cx);
+        self.propose_climbs(reconciler, cx);
         self.propose_expiry(reconciler, cx);
         match log(cx).leader() {
             Some(leader) => self.send_notes(leader, reconciler, cx),
@@ -127,15 +118,22 @@ impl Calls {
     /// Tells the leader what this member wants logged, the most urgent first, as far as there is room.
     fn send_notes(&mut self, leader: NodeId, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         if log(cx).may_send() {
+            self.member.wishes.call_roll(cx);
             // A ladder asks again for as long as it needs to.
             let mut climbs = Vec::from_iter(std::mem::take(&mut reconciler.log_requests.climbs));
-            climbs.retain(|climb| self.member.may_climb(*climb, reconciler, cx.clock.now));
+            climbs.retain(|climb| may_climb(*climb, reconciler));
             if !climbs.is_empty() {
                 log(cx).send(leader, LogEntry::Climb(climbs).encode());
             }
         }
         if log(cx).may_send() {
             self.ask_for_adoption(reconciler, cx);
+        }
+        if log(cx).may_send()
+            && self.member.may_answer_roll_call(reconciler)
+            && let Some(began_at) = self.member.roll_call.take()
+        {
+            log(cx).send(leader, LogEntry::Present(began_at).encode());
         }
         if log(cx).may_send() {
             let ancestors = reconciler.log_requests.take_ancestors(BYTES_PER_NOTE);
@@ -149,7 +147,10 @@ impl Calls {
     pub(crate) fn poll_timeout(&self, reconciler: &Reconciler) -> Moment {
         let member = &self.member;
         let may_ask = member.has_leader && !member.awaits_room;
-        if member.is_starting || may_ask && reconciler.log_requests.has_requests() {
+        let has_note = reconciler.log_requests.has_requests()
+            || member.wishes.needs_roll_call()
+            || member.may_answer_roll_call(reconciler);
+        if member.is_starting || may_ask && has_note {
             return Moment::START;
         }
         let has_parked = may_ask && reconciler.records.catalog.stats().parked > 0;
@@ -162,6 +163,7 @@ impl Calls {
             member.unconfirmed.front().map(|(_, until, ..)| *until),
             member.abandoning.front().map(|(_, until, _)| *until),
             member.can_expire(reconciler).then_some(member.expires_from),
+            member.wishes.poll_timeout(),
             has_parked.then_some(member.adoption.next_at),
         ];
         moments.into_iter().flatten().min().unwrap_or(Moment::NEVER)

@@ -28,7 +28,7 @@ use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
 use crate::fork::Fork;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, RecordKind};
+use crate::record::{Record, RecordKind, Submitter};
 use crate::{CallId, Import, Reply, StorageError};
 
 /// One request has at most this many records, and so many take the pace: 12,800 a second.
@@ -45,8 +45,10 @@ pub(super) struct Adoption {
     /// The round goes on below this one.
     last: Option<Serial>,
     pub next_at: Moment,
+    /// The first call that it has parked, and that no round has reached yet.
+    unsent: Option<Serial>,
     /// The leader's count of the adoptions that it has yet to judge.
-    in_line: usize,
+    pub in_line: usize,
 }
 
 /// What is to become of a record that is not in the log.
@@ -61,6 +63,10 @@ enum Ruling {
 impl Adoption {
     pub fn start_over(&mut self) {
         (self.last, self.next_at) = (None, Moment::START);
+    }
+
+    pub fn has_unsent_call(&self) -> bool {
+        self.unsent.is_some()
     }
 
     pub fn note_left_line(&mut self) {
@@ -85,6 +91,8 @@ impl Calls {
                 admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
             }
             let added = self.park(draft.body, draft.record_state, reconciler, cx)?;
+            let serial = added.first().map(|(slot, _)| reconciler.records.catalog[*slot].serial);
+            self.member.adoption.unsent = self.member.adoption.unsent.or(serial);
             offer_added(added, reconciler, cx);
         }
         Ok(())
@@ -188,6 +196,7 @@ impl Calls {
             log(cx).send(leader, LogEntry::Save { records, ends: Vec::new() }.encode());
         }
         (self.member.adoption.last, self.member.adoption.next_at) = (last, next_at);
+        self.member.adoption.unsent.take_if(|unsent| last <= Some(*unsent));
     }
 
     /// Puts another member's parked records in the leader's line.
@@ -203,10 +212,11 @@ impl Calls {
             }
             self.member.adoption.in_line += 1;
             body.record.is_verified &= !cx.is_builder;
-            let submitter = body.record.submitter;
+            let (submitter, is_fired) = (body.record.submitter, body.record.fuse.is_some());
             let request =
                 Request::Import(Box::new(Import { body, record_state, fork: Fork::NONE }));
-            let footprint = self.footprint(&request);
+            let mut footprint = self.footprint(&request);
+            footprint.is_wallets = submitter == Submitter::Wallet && !is_fired;
             let (id, position) = (CallId(0), Position::default());
             // The member that has parked it has let it in already.
             let call =
@@ -235,6 +245,9 @@ impl Calls {
             return import::draft(import, &survey, is_parked, reconciler, cx);
         }
         let Import { mut body, record_state, fork } = import;
+        if self.member.disarmed.covers(&body.record) {
+            return stop(ImportOutcome::Superseded);
+        }
         let survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
             Ruling::Known => return stop(ImportOutcome::Known),
