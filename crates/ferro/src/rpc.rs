@@ -142,7 +142,8 @@ fn params(method: &str, words: &[String]) -> anyhow::Result<Box<RawValue>> {
         match word.split_once('=').filter(|(name, _)| is_name(name)) {
             Some((name, word)) => {
                 let parameter = parameters(method).find(|(known, _)| *known == name);
-                named.insert(name, value(word, parameter)?);
+                let earlier = named.insert(name, value(word, parameter)?);
+                anyhow::ensure!(earlier.is_none(), "`{name}` is given twice");
             }
             None => positional.push(value(word, parameters(method).nth(positional.len()))?),
         }

@@ -12,6 +12,7 @@ use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::limit::may_go_on;
 use ferro_rpc::methods::Class;
+use ferro_rpc::params::Signature;
 use ferro_rpc::requests::Upload;
 use tokio::time::Instant;
 
@@ -74,7 +75,7 @@ async fn carry_out(
     calls: &[Call],
     waiting_since: &mut Option<Instant>,
 ) -> Vec<Outcome> {
-    let (group, method) = (&gateway.group, &calls[0].method);
+    let group = &gateway.group;
     match calls[0].class {
         Class::Rescue | Class::Payment | Class::Change => {
             let outcomes = changes::make(group, calls, waiting_since).await;
@@ -87,14 +88,25 @@ async fn carry_out(
         Class::Template => vec![reads::template(group, &calls[0]).await],
         Class::BlockWait => vec![reads::next_block(group, &calls[0]).await],
         Class::Building => vec![reads::build(group, &calls[0]).await],
-        Class::Local if method == "getstatus" => vec![Ok(raw(&report::status(gateway).await))],
-        Class::Local if method == "stop" => {
-            gateway.stopping.cancel();
-            vec![Ok(raw(&"ferro gateway stopping"))]
+        Class::Local => vec![answer_locally(gateway, &calls[0]).await],
+    }
+}
+
+async fn answer_locally(gateway: &Gateway, call: &Call) -> Outcome {
+    let takes_nothing = |name| Signature { name, params: &[] }.line_up(call.params.as_deref());
+    match call.method.as_str() {
+        "getstatus" => {
+            takes_nothing("getstatus")?;
+            Ok(raw(&report::status(gateway).await))
         }
-        Class::Local => {
+        "stop" => {
+            takes_nothing("stop")?;
+            gateway.stopping.cancel();
+            Ok(raw(&"ferro gateway stopping"))
+        }
+        method => {
             let advice = format!("`{method}` concerns one node; call that node, not a gateway");
-            vec![Err(Code::Misc.because(advice))]
+            Err(Code::Misc.because(advice))
         }
     }
 }

@@ -5,8 +5,11 @@
 //! behind the log's end is told so. A stream writes its text as the socket takes it, so a client costs
 //! one chunk of memory, however large the events are.
 
-use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
+use std::fmt::Debug;
+use std::hash::Hash;
 use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +31,8 @@ use crate::turnstile::Turnstile;
 const MAX_EVENTS: usize = 1 << 17;
 /// Stops a stranger from filling the log's memory with large transactions that displace saved ones.
 const MAX_BYTES: usize = 64 << 20;
+/// Each microsecond has this many ids. So two logs that began at about the same time do not take each other's.
+const IDS_PER_US: u64 = 1_024;
 /// The longest piece of an event's text that a stream should be given at once.
 pub const PIECE_BYTES: usize = 256 << 10;
 /// A stream lets other connections run after this much text, or this many events.
@@ -41,7 +46,14 @@ pub type Pieces = Box<dyn Iterator<Item = Bytes> + Send>;
 
 /// An event as a log holds it. Cloning it must be cheap.
 pub trait Logged: Clone + Send + Sync + 'static {
-    /// The memory that it keeps alive.
+    /// Something large that many events can have, such as a rival of many packages. The log keeps one copy.
+    type Shared: Clone + Debug + Eq + Hash + Send + Sync;
+
+    /// Those that it has.
+    fn shared(&mut self) -> &mut [Self::Shared];
+    /// The memory of one.
+    fn shared_bytes(shared: &Self::Shared) -> usize;
+    /// The memory that it keeps alive besides.
     fn size_bytes(&self) -> usize;
     /// Whether a client that follows this transaction should hear of it.
     fn concerns(&self, txid: &Txid) -> bool;
@@ -59,15 +71,17 @@ pub struct Filter {
 
 /// The latest events. Clones share them.
 #[derive(Clone, Debug)]
-pub struct EventLog<E>(Arc<watch::Sender<Log<E>>>, Turnstile);
+pub struct EventLog<E: Logged>(Arc<watch::Sender<Log<E>>>, Turnstile);
 
 #[derive(Debug)]
-struct Log<E> {
-    /// Ids count up from the start's time in microseconds, so those of an earlier run are lower.
+struct Log<E: Logged> {
+    /// Ids count up from the start's time, so those of an earlier run are lower.
     start_id: u64,
     /// The id of the newest event, or `start_id` if there has been none.
     last_id: u64,
     events: VecDeque<E>,
+    /// What they share, and how many have each.
+    shared: HashMap<E::Shared, usize>,
     bytes: usize,
 }
 
@@ -82,10 +96,16 @@ enum Next<E> {
     },
 }
 
-impl<E> Default for EventLog<E> {
+impl<E: Logged> Default for EventLog<E> {
     fn default() -> Self {
-        let start_id = crate::unix_us();
-        let log = Log { start_id, last_id: start_id, events: VecDeque::new(), bytes: 0 };
+        let start_id = crate::unix_us() * IDS_PER_US;
+        let log = Log {
+            start_id,
+            last_id: start_id,
+            events: VecDeque::new(),
+            shared: HashMap::new(),
+            bytes: 0,
+        };
         Self(Arc::new(watch::Sender::new(log)), Turnstile::default())
     }
 }
@@ -93,22 +113,14 @@ impl<E> Default for EventLog<E> {
 impl<E: Logged> EventLog<E> {
     /// Appends an event, and wakes the streams.
     pub fn push(&self, event: E) {
-        self.0.send_modify(|log| {
-            log.bytes += event.size_bytes();
-            while (log.events.len() == MAX_EVENTS || log.bytes > MAX_BYTES)
-                && let Some(oldest) = log.events.pop_front()
-            {
-                log.bytes -= oldest.size_bytes();
-            }
-            log.events.push_back(event);
-            log.last_id += 1;
-        });
+        self.0.send_modify(|log| log.push(event));
     }
 
     /// Tells every client that it has missed events, since something has happened that no event tells.
     pub fn lose_all(&self) {
         self.0.send_modify(|log| {
             log.events.clear();
+            log.shared.clear();
             (log.bytes, log.last_id) = (0, log.last_id + 1);
         });
     }
@@ -147,7 +159,37 @@ pub fn whole(text: String) -> Pieces {
     Box::new(iter::once(text.into()))
 }
 
-impl<E: Clone> Log<E> {
+impl<E: Logged> Log<E> {
+    fn push(&mut self, mut event: E) {
+        self.bytes += event.size_bytes();
+        for shared in event.shared() {
+            let entry = self.shared.entry(shared.clone());
+            shared.clone_from(entry.key());
+            let count = entry.or_default();
+            self.bytes += if *count == 0 { E::shared_bytes(shared) } else { 0 };
+            *count += 1;
+        }
+        while (self.events.len() == MAX_EVENTS || self.bytes > MAX_BYTES)
+            && let Some(oldest) = self.events.pop_front()
+        {
+            self.release(oldest);
+        }
+        self.events.push_back(event);
+        self.last_id += 1;
+    }
+
+    fn release(&mut self, mut event: E) {
+        self.bytes -= event.size_bytes();
+        for shared in event.shared() {
+            if let Entry::Occupied(mut count) = self.shared.entry(shared.clone()) {
+                *count.get_mut() -= 1;
+                if *count.get() == 0 {
+                    self.bytes -= E::shared_bytes(&count.remove_entry().0);
+                }
+            }
+        }
+    }
+
     fn after(&self, id: u64) -> Option<Next<E>> {
         let before_oldest = self.last_id - self.events.len() as u64;
         let missed = |reason| Some(Next::Missed { reason, resume_after: before_oldest });
@@ -159,7 +201,7 @@ impl<E: Clone> Log<E> {
     }
 }
 
-struct Cursor<E> {
+struct Cursor<E: Logged> {
     log: watch::Receiver<Log<E>>,
     turnstile: Turnstile,
     /// The id of the last event that this client has been given any of.
@@ -241,6 +283,16 @@ mod tests {
 
     /// A number, and a length in pieces.
     impl Logged for (usize, usize) {
+        type Shared = ();
+
+        fn shared(&mut self) -> &mut [()] {
+            &mut []
+        }
+
+        fn shared_bytes((): &()) -> usize {
+            0
+        }
+
         fn size_bytes(&self) -> usize {
             self.1 * PIECE_BYTES
         }

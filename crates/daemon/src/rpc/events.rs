@@ -1,5 +1,6 @@
 //! `GET /events`: what happens to saved packages, as server-sent events.
 
+use std::hash::{Hash, Hasher};
 use std::iter::once;
 use std::sync::Arc;
 
@@ -27,11 +28,27 @@ pub enum Logged {
     Confirmed(Arc<[Txid]>, u32),
     Ended(Arc<[Txid]>, Ending),
     Other(Arc<Event>),
+    /// An event that has been parted from its rivals, and those.
+    Contested(Arc<(Event, Vec<Rival>)>),
+}
+
+/// A transaction in an event's `by`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rival(Tx);
+
+impl Hash for Rival {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.wtxid().hash(state);
+    }
 }
 
 impl From<Event> for Logged {
-    fn from(event: Event) -> Self {
+    fn from(mut event: Event) -> Self {
         match event.kind {
+            EventKind::Displaced { ref mut by, .. } | EventKind::Conflicted { ref mut by, .. } => {
+                let rivals = std::mem::take(by).into_iter().map(Rival).collect();
+                Self::Contested(Arc::new((event, rivals)))
+            }
             _ if event.children.is_some() => Self::Other(Arc::new(event)),
             EventKind::Saved { ahead_of: None } => Self::Saved(event.txids),
             EventKind::Confirmed { height } => Self::Confirmed(event.txids, height),
@@ -42,13 +59,23 @@ impl From<Event> for Logged {
 }
 
 impl events::Logged for Logged {
+    type Shared = Rival;
+
+    fn shared(&mut self) -> &mut [Rival] {
+        if let Self::Contested(event) = self { &mut Arc::make_mut(event).1 } else { &mut [] }
+    }
+
+    fn shared_bytes(rival: &Rival) -> usize {
+        rival.0.allocated_bytes()
+    }
+
     fn size_bytes(&self) -> usize {
-        let rivals = match self {
-            Self::Other(event) => event.kind.rivals(),
-            _ => &[],
+        let own_bytes = match self {
+            Self::Other(event) => event.kind.rivals().iter().map(Tx::allocated_bytes).sum(),
+            Self::Contested(event) => size_of_val(&*event.1),
+            _ => 0,
         };
-        self.names().count() * size_of::<Txid>()
-            + rivals.iter().map(Tx::allocated_bytes).sum::<usize>()
+        self.names().count() * size_of::<Txid>() + own_bytes
     }
 
     fn concerns(&self, txid: &Txid) -> bool {
@@ -62,23 +89,25 @@ impl events::Logged for Logged {
             Self::Confirmed(txids, height) => plain(txids, EventKind::Confirmed { height }),
             Self::Ended(txids, ending) => plain(txids, EventKind::Ended(ending)),
             Self::Other(event) => event,
+            Self::Contested(event) => return with_rivals(&event.0, event.1.clone()),
         };
         let (name, data) = (event.kind.as_str().to_owned(), all_but_rivals(&event).to_string());
         if let (EventKind::Spend(_), [tx]) = (&event.kind, event.kind.rivals()) {
             let pieces = whole(r#"{"spendingtx":""#.into()).chain(in_hex(tx.clone()));
             return (name, Box::new(pieces.chain(whole(format!("\",{}", &data[1..])))));
         }
-        if !matches!(event.kind, EventKind::Displaced { .. } | EventKind::Conflicted { .. }) {
-            return (name, whole(data));
-        }
-        let rivals = event.kind.rivals().to_vec().into_iter().enumerate().flat_map(|(at, tx)| {
-            let opening = Bytes::from_static(if at == 0 { b"\"" } else { b",\"" });
-            once(opening).chain(in_hex(tx)).chain(once(Bytes::from_static(b"\"")))
-        });
-        let pieces =
-            whole(r#"{"by":["#.into()).chain(rivals).chain(whole(format!("],{}", &data[1..])));
-        (name, Box::new(pieces))
+        (name, whole(data))
     }
+}
+
+fn with_rivals(event: &Event, rivals: Vec<Rival>) -> (String, Pieces) {
+    let rivals = rivals.into_iter().enumerate().flat_map(|(at, Rival(tx))| {
+        let opening = Bytes::from_static(if at == 0 { b"\"" } else { b",\"" });
+        once(opening).chain(in_hex(tx)).chain(once(Bytes::from_static(b"\"")))
+    });
+    let rest = whole(format!("],{}", &all_but_rivals(event).to_string()[1..]));
+    let pieces = whole(r#"{"by":["#.into()).chain(rivals).chain(rest);
+    (event.kind.as_str().to_owned(), Box::new(pieces))
 }
 
 impl Logged {
@@ -86,6 +115,7 @@ impl Logged {
         let (txids, children) = match self {
             Self::Saved(txids) | Self::Confirmed(txids, _) | Self::Ended(txids, _) => (txids, None),
             Self::Other(event) => (&event.txids, event.children.as_deref()),
+            Self::Contested(event) => (&event.0.txids, event.0.children.as_deref()),
         };
         txids.iter().chain(children.unwrap_or_default())
     }

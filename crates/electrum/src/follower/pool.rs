@@ -35,15 +35,15 @@ impl Pending {
             described = std::mem::take(&mut self.added);
             (self.removed, self.wanted) = (pool.txids().collect(), HashSet::new());
         }
-        for txid in changes.removed.iter() {
-            if pool.contains(&txid) {
-                self.removed.insert(txid);
-            } else if !self.wanted.remove(&txid) {
-                self.added.remove(&txid);
-            }
+        // One that is added again may have another witness, and so another size.
+        let renewed = changes.added.iter().filter(|_| !changes.is_whole);
+        for txid in changes.removed.iter().chain(renewed) {
+            self.removed.extend(pool.contains(&txid).then_some(txid));
+            self.wanted.remove(&txid);
+            self.added.remove(&txid);
         }
         for txid in changes.added.iter() {
-            if pool.contains(&txid) {
+            if changes.is_whole && pool.contains(&txid) {
                 self.removed.remove(&txid);
             } else if let Some(tx) = described.remove(&txid) {
                 self.added.insert(txid, tx);

@@ -28,6 +28,8 @@ pub struct Told {
     names: Arc<[Txid]>,
     /// As text it takes a fraction of the memory.
     json: Bytes,
+    /// The members of its `by`, which that text lacks if there are any.
+    rivals: Box<[Bytes]>,
 }
 
 impl Events {
@@ -37,7 +39,7 @@ impl Events {
         let mut echoes = self.echoes();
         if echoes.note(node, &event, Instant::now()) {
             event["node"] = url.into();
-            self.log.push(Told::new(&event));
+            self.log.push(Told::new(event));
         }
     }
 
@@ -52,7 +54,7 @@ impl Events {
     }
 
     pub fn tell_of_gap(&self) {
-        self.log.push(Told::new(&missed("unreachable")));
+        self.log.push(Told::new(missed("unreachable")));
     }
 
     fn echoes(&self) -> MutexGuard<'_, Echoes> {
@@ -67,19 +69,33 @@ fn comparable(mut event: Value) -> Value {
 }
 
 impl Told {
-    fn new(event: &Value) -> Self {
+    fn new(mut event: Value) -> Self {
+        let text = |json: &Value| Bytes::copy_from_slice(json.to_string().as_bytes());
+        let rivals = Box::from_iter(event["by"].as_array().into_iter().flatten().map(text));
+        event.as_object_mut().filter(|_| !rivals.is_empty()).map(|fields| fields.remove("by"));
         let lists = ["txids", "children"].into_iter().filter_map(|name| event[name].as_array());
         Self {
             name: event["event"].as_str().unwrap_or_default().into(),
             names: lists.flatten().filter_map(|name| Txid::deserialize(name).ok()).collect(),
-            json: Bytes::copy_from_slice(event.to_string().as_bytes()),
+            json: text(&event),
+            rivals,
         }
     }
 }
 
 impl Logged for Told {
+    type Shared = Bytes;
+
+    fn shared(&mut self) -> &mut [Bytes] {
+        &mut self.rivals
+    }
+
+    fn shared_bytes(rival: &Bytes) -> usize {
+        rival.len()
+    }
+
     fn size_bytes(&self) -> usize {
-        self.json.len() + size_of_val(&*self.names)
+        self.json.len() + size_of_val(&*self.names) + size_of_val(&*self.rivals)
     }
 
     fn concerns(&self, txid: &Txid) -> bool {
@@ -87,8 +103,19 @@ impl Logged for Told {
     }
 
     fn describe(self) -> (String, Pieces) {
-        let Self { name, mut json, .. } = self;
-        let next = move || (!json.is_empty()).then(|| json.split_to(json.len().min(PIECE_BYTES)));
-        (name.to_string(), Box::new(std::iter::from_fn(next)))
+        let (Self { name, mut json, rivals, .. }, mut texts) = (self, Vec::new());
+        for rival in rivals {
+            texts.extend([Bytes::from(if texts.is_empty() { r#"{"by":["# } else { "," }), rival]);
+        }
+        if !texts.is_empty() {
+            texts.push(Bytes::from("],"));
+            json = json.slice(1..);
+        }
+        let pieces = texts.into_iter().chain([json]).flat_map(|mut text| {
+            std::iter::from_fn(move || {
+                (!text.is_empty()).then(|| text.split_to(text.len().min(PIECE_BYTES)))
+            })
+        });
+        (name.to_string(), Box::new(pieces))
     }
 }
