@@ -17,7 +17,7 @@ use crate::builders::Builders;
 use crate::carrier::{Carrier, Ways};
 use crate::sender::{Permissions, Sender, SenderStats};
 use crate::{
-    BuilderRefusal, Contents, Context, Courier, Endpoint, News, Receipts, Settings, Tally,
+    BuilderRefusal, Contents, Context, Courier, Endpoint, Majority, News, Receipts, Settings, Tally,
 };
 
 /// Takes one node's saved packages to the builders, and does its part for those of other nodes.
@@ -277,6 +277,11 @@ impl Delivery {
     /// Takes the receipts that the parcels' owner will want to hear of, oldest first.
     pub fn take_news(&mut self) -> Vec<News> {
         std::mem::take(&mut self.sender.news)
+    }
+
+    /// Takes the parcels about which most builders have changed their answer, each with one of its transactions.
+    pub fn take_majorities(&mut self) -> Vec<(ParcelId, Txid, Majority)> {
+        std::mem::take(&mut self.sender.majorities)
     }
 
     /// The next package with new answers, and the builders whose refusals of it wait for their heartbeats.

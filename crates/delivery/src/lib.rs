@@ -35,6 +35,7 @@ pub use context::Context;
 pub use courier::{Courier, CourierStats};
 pub use delivery::{Delivery, DeliveryStats};
 pub use endpoint::{Endpoint, EndpointStats, heavier_twin};
+pub use parcel::Majority;
 pub use pieces::Pieces;
 pub use sender::{BuilderRefusal, News, Receipts, SenderStats, Tally};
 

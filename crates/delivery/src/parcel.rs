@@ -68,6 +68,18 @@ pub(crate) struct Answers {
     pub refusals: Refusals,
 }
 
+/// What more than half of the builders have last said of a parcel.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Majority {
+    /// Too few have answered, or they disagree.
+    #[default]
+    Unknown,
+    /// They hold it.
+    Holds,
+    /// They refuse it.
+    Refuses,
+}
+
 /// The wait for some builders' answers.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Attempt {
@@ -135,6 +147,17 @@ impl Parcel {
 }
 
 impl Answers {
+    pub fn majority(&self, builders: BuilderSet) -> Majority {
+        let are_most = |some: BuilderSet| 2 * some.count_ones() > builders.count_ones();
+        if are_most(self.holding) {
+            Majority::Holds
+        } else if are_most(self.refusals.by(|_| true)) {
+            Majority::Refuses
+        } else {
+            Majority::Unknown
+        }
+    }
+
     /// Whether a builder has signed something of this stamp or a little later. No statement that is much older is read.
     pub fn has_signed_since(&self, builder: u16, stamp: u64) -> bool {
         self.signed & bit_of(builder) != 0

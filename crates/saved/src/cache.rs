@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ferro_chain::table::ShardedMap;
 use ferro_chain::{Tx, Txid};
-use ferro_delivery::Contents;
+use ferro_delivery::{Contents, Majority};
 use ferro_relay::{childless, connected_parts};
 use ferro_wire::Moment;
 use ferro_wire::courier::{ParcelId, Priority};
@@ -87,6 +87,7 @@ pub(super) struct Cache {
 struct Held {
     shown: Shown,
     parcel: Option<ParcelId>,
+    majority: Majority,
     /// Its share of `waiting_bytes`, which is 0 while it is pooled or rotated in.
     bytes: u32,
 }
@@ -176,6 +177,23 @@ impl Cache {
         self.held.get(&slot).filter(|held| !held.shown.is_partial)?.parcel
     }
 
+    /// What most builders say of a record.
+    pub(super) fn majority(&self, slot: RecordSlot) -> Majority {
+        self.held.get(&slot).map(|held| held.majority).unwrap_or_default()
+    }
+
+    /// Notes that, and returns the record, if this is its parcel.
+    pub(super) fn note_majority(
+        &mut self,
+        slot: RecordSlot,
+        parcel: ParcelId,
+        majority: Majority,
+    ) -> Option<Arc<Record>> {
+        let held = self.held.get_mut(&slot).filter(|held| held.parcel == Some(parcel))?;
+        held.majority = majority;
+        Some(held.shown.record.clone())
+    }
+
     /// Keeps an open record if it is pooled, rotated in or among the best, and brings the courier up to date.
     /// If it `is_news`, the builders are sent it without being asked first.
     pub(super) fn hold(&mut self, rank: Rank, shown: Shown, is_pooled: bool, is_news: bool) {
@@ -188,8 +206,10 @@ impl Cache {
             self.effects.extend(old.and_then(|held| held.parcel).map(Effect::Forget));
             return;
         }
+        let answer = old.as_ref().map(|old| (old.parcel, old.majority));
         let parcel = self.hand_over(old, &shown, is_news);
-        self.held.insert(rank.1, Held { shown, parcel, bytes: bytes as u32 });
+        let (_, majority) = answer.filter(|(old, _)| *old == parcel).unwrap_or_default();
+        self.held.insert(rank.1, Held { shown, parcel, majority, bytes: bytes as u32 });
         if is_pooled {
             self.pooled.insert(rank);
         }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::DiskAllowance;
+use ferro_pool::SignatureCheck;
 use ferro_wire::Moment;
 
 use super::cache::Shown;
@@ -11,7 +12,7 @@ use super::catalog::{RecordSlot, State};
 use super::chain_status::RungOutlook;
 use super::context::Context;
 use super::rechecker::Rechecker;
-use super::reconciler::Reconciler;
+use super::reconciler::{Checked, Reconciler};
 use super::records::Records;
 use super::resending::Resending;
 use super::settings::SavedSettings;
@@ -35,6 +36,8 @@ pub(super) struct Schedule {
     is_read_failing: bool,
     /// The slots that were gone through for the courier before the node was ready.
     carried: usize,
+    /// Those of them whose signatures are being verified for that.
+    verifying: BTreeSet<RecordSlot>,
     pub(super) resending: Resending,
 }
 
@@ -47,6 +50,7 @@ impl Schedule {
             missed_wakeups: 0,
             is_read_failing: false,
             carried: 0,
+            verifying: BTreeSet::new(),
             resending: Resending::default(),
         }
     }
@@ -92,19 +96,16 @@ impl Schedule {
 
     /// Gives the courier the next few open records, without reconciling them.
     pub(super) fn carry_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
-        let Reconciler { records, ladders, .. } = reconciler;
-        let end = records.catalog.slot_count().min(self.carried + WORK_PER_SLICE);
+        let end = reconciler.records.catalog.slot_count().min(self.carried + WORK_PER_SLICE);
         let disk = DiskAllowance::new(cx.chain);
-        while self.carried < end && disk.is_left(cx.chain) {
+        while self.carried < end && disk.is_left(cx.chain) && reconciler.can_check() {
             self.carried += 1;
-            let entry = records.catalog.range(self.carried - 1..self.carried).next();
-            let open = entry.filter(|(_, entry)| entry.is_open() && entry.kind.is_by_courier());
-            let Some((slot, _)) = open else { continue };
-            let (Ok(record), rung) = (records.get(slot), ladders.shown(slot)) else { continue };
-            let outlook = RungOutlook::of(record.txids(rung), &record, cx.pool, cx.chain);
-            if outlook.is_open() {
-                let shown = Shown::new(record, rung, &outlook.unconfirmed, cx);
-                records.cache.hold(records.catalog.rank(slot), shown, false, false);
+            let entry = reconciler.records.catalog.range(self.carried - 1..self.carried).next();
+            if let Some((slot, _)) = entry
+                && let Some(check) = carry(slot, reconciler, cx)
+            {
+                reconciler.checks.push(check, Checked::Record(slot));
+                self.verifying.insert(slot);
             }
         }
     }
@@ -146,13 +147,20 @@ impl Schedule {
         self.missed_wakeups
     }
 
-    /// Reconciles a record, and returns the work that took.
+    /// Reconciles a record, and returns the work that took. One that was verified only for the courier just goes there.
     pub(super) fn reconcile(
         &mut self,
         slot: RecordSlot,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> usize {
+        if self.verifying.remove(&slot) && !cx.is_ready {
+            if !cx.is_restrained() {
+                carry(slot, reconciler, cx);
+                self.carry_slice(reconciler, cx);
+            }
+            return READ_WORK;
+        }
         let read_work = if reconciler.records.cache.get(slot).is_some() { 0 } else { READ_WORK };
         let record = reconciler.records.get_sharing(slot, cx.pool);
         let was_failing = std::mem::replace(&mut self.is_read_failing, record.is_err());
@@ -248,4 +256,21 @@ fn bury(max_work: usize, reconciler: &mut Reconciler, cx: &Context<'_>) -> usize
         StartupIndex::delete_if_void(&mut reconciler.records);
     }
     work
+}
+
+/// Gives the courier what may be sent of an open package. Returns the check that the rest is waiting for.
+fn carry(
+    slot: RecordSlot,
+    reconciler: &mut Reconciler,
+    cx: &Context<'_>,
+) -> Option<SignatureCheck> {
+    let Reconciler { records, ladders, .. } = reconciler;
+    records.catalog.get(slot).filter(|entry| entry.is_open() && entry.kind.is_by_courier())?;
+    let (record, rung) = (records.get(slot).ok()?, ladders.shown(slot));
+    let outlook = RungOutlook::of(record.txids(rung), &record, cx.pool, cx.chain);
+    let txs = outlook.is_open().then_some(outlook.unconfirmed)?;
+    let check = if record.is_verified { None } else { cx.pool.signature_check(&txs, cx.chain) };
+    let shown = Shown::new(record, rung, &txs, cx);
+    records.cache.hold(records.catalog.rank(slot), shown, false, false);
+    check
 }

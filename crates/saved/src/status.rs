@@ -203,8 +203,8 @@ pub(super) fn kept_out(
             continue;
         }
         let record = reconciler.records.get(slot)?;
-        let mut shown = record.txids(reconciler.ladders.shown(slot));
-        let is_shown = shown.any(|shown| shown == txid)
+        let rung = reconciler.ladders.shown(slot);
+        let is_shown = record.txids(rung).any(|shown| shown == txid)
             || record.ancestors.iter().any(|ancestor| ancestor.txid() == txid);
         let outlook = RungOutlook::of([txid], &record, pool, chain);
         // The pool's log may be unread, and a record does not note why it has left.
@@ -214,13 +214,17 @@ pub(super) fn kept_out(
         let is_replaced = !entry.is_under_floor
             && entry.state != State::Unjudged
             && outlook.unconfirmed.iter().any(has_rival);
-        if is_shown && outlook.is_open() && !is_replaced {
+        // It is withheld if it or an ancestor is beaten.
+        let is_offered = outlook.unconfirmed.first().is_some_and(|tx| tx.txid() == txid);
+        if is_shown && is_offered && outlook.is_open() && !is_replaced {
             let siblings = paying_siblings(&reconciler.records, &outlook.unconfirmed, pool, chain)?;
-            // Without its siblings, it may not even pay the minimum.
-            if may_be_kept_out(entry)
-                || entry.state == State::Pooled
-                || !siblings.is_empty() && outlook.dormancy().is_none()
-            {
+            let whole = || RungOutlook::of(record.txids(rung), &record, pool, chain).unconfirmed;
+            let is_helped = || -> Result<bool, StorageError> {
+                Ok(!siblings.is_empty()
+                    || !paying_siblings(&reconciler.records, &whole(), pool, chain)?.is_empty())
+            };
+            // Without its siblings, the record may not even pay the minimum.
+            if may_be_kept_out(entry) || entry.state == State::Pooled || is_helped()? {
                 return Ok([outlook.unconfirmed, siblings].concat());
             }
         }

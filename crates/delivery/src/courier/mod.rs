@@ -10,6 +10,7 @@ mod window;
 
 use std::time::Duration;
 
+use ferro_relay::heartbeats::FRESH_FOR;
 use ferro_relay::{CloseReason, Outbox};
 use ferro_wire::carry::Finding;
 use ferro_wire::courier::{Answer, BuilderSet, Checked, CourierMessage, ParcelId};
@@ -43,6 +44,8 @@ pub struct Courier {
     routes: Vec<Route>,
     /// The routes whose links are kept for good, so that no dial shows when a payment was made.
     standing: Vec<usize>,
+    /// When those are tested, unless some builder is heard first. The node may have no other way to hear one.
+    test_at: Moment,
     gathering: Gathering,
     uplink: Uplink,
     /// The route whose turn it is there.
@@ -96,6 +99,7 @@ impl Courier {
             builders,
             in_use: 0,
             routes: Vec::new(),
+            test_at: Moment::NEVER,
             gathering: Gathering::new(now),
             uplink: Uplink::default(),
             next_route: usize::from(seed as u16),
@@ -307,6 +311,12 @@ impl Courier {
         });
     }
 
+    /// Some builder has been heard, by any way.
+    pub(crate) fn note_heartbeat(&mut self, now: Moment) {
+        self.test_at = now + FRESH_FOR;
+        self.next_timeout = self.next_timeout.min(self.test_at);
+    }
+
     /// A builder has said which others it has a gossip link to.
     pub(crate) fn handle_builder_peers(
         &mut self,
@@ -402,8 +412,12 @@ impl Courier {
             let own = due.iter().filter(|package| package.builders & bit != 0);
             own.for_each(|package| route.offer_first(package.id, package.is_lone));
         }
-        self.next_timeout =
-            self.warm_until.unwrap_or(Moment::NEVER).min(self.gathering.poll_timeout());
+        if self.test_at <= now {
+            self.test_at = now + FRESH_FOR;
+            self.standing.iter().for_each(|at| self.routes[*at].test_link(outbox, now));
+        }
+        let warm_until = self.warm_until.unwrap_or(Moment::NEVER);
+        self.next_timeout = warm_until.min(self.test_at).min(self.gathering.poll_timeout());
         self.drive(self.reach, parcels, outbox, now);
     }
 

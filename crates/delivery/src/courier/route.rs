@@ -123,6 +123,13 @@ impl Route {
         }
     }
 
+    /// Has the main link owe an answer, so that it is replaced if it has died in silence.
+    pub fn test_link(&mut self, outbox: &mut Outbox, now: Moment) {
+        if self.main.is_up() && self.main.unanswered() == 0 {
+            self.main.check(Vec::new(), outbox, now);
+        }
+    }
+
     /// Takes a parcel out of the queues.
     pub fn withdraw(&mut self, id: ParcelId) {
         self.fresh.remove(&id);

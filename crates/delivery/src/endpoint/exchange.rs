@@ -174,11 +174,11 @@ impl Exchange {
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
-        let copies = self.mesh.shares(request.wanted, neighbours).len() as u64;
+        let shares = self.mesh.shares(request.wanted, neighbours);
         let origin = origin_of(link, &request);
         if let Body::Parcel(id, txs) = &request.body
             && let Some(ground) = ground
-            && copies > 0
+            && !shares.is_empty()
         {
             let (txs, budget) = match ground {
                 Ground::New => {
@@ -189,11 +189,20 @@ impl Exchange {
             };
             let (is_left, body) = (!txs.is_empty(), Body::Parcel(*id, txs));
             let bytes = request_bytes(&body);
-            if is_left && bytes <= MAX_REQUEST_BYTES && budget.try_spend(copies * bytes, cx.now) {
+            // A large parcel goes to as many as the budget covers, and spreads from those by gossip.
+            let mut wanted = 0;
+            for (share, _) in shares.into_iter().filter(|_| is_left && bytes <= MAX_REQUEST_BYTES) {
+                if budget.left(cx.now) >= bytes.min(UNPAID_BYTES.1) {
+                    budget.spend(bytes, cx.now);
+                    wanted |= share;
+                }
+            }
+            if wanted != 0 {
                 self.passed_on += 1;
-                request.body = body;
-                request.path.push(link.0);
-                return self.pass_on(&request, neighbours, cx.outbox);
+                let mut whole = Request { wanted, body, ..request.clone() };
+                whole.path.push(link.0);
+                self.pass_on(&whole, neighbours, cx.outbox);
+                request.wanted &= !wanted;
             }
         }
         self.ask_others(link, request, neighbours, cx);

@@ -9,7 +9,7 @@ mod replies;
 mod signer;
 mod watches;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ferro_chain::{BuilderKey, Tx};
@@ -42,8 +42,8 @@ pub struct Endpoint {
     judge: Judge,
     /// Only a builder has one, and nobody comes to any other node's endpoint.
     pub(crate) exchange: Option<Box<Exchange>>,
-    /// The newest main link of each sender, which also takes the answers to its rescues.
-    main_links: BTreeMap<NodeId, LinkId>,
+    /// Each sender's main links. The newest takes the answers to its rescues, but may be given up for an older one.
+    main_links: BTreeSet<(NodeId, LinkId)>,
     replies: Replies,
     offered_at: Generations<Option<LinkId>, Moment, 16_384>,
     trust: Budget,
@@ -74,16 +74,14 @@ impl Endpoint {
 
     /// Tells a sender that has dialled us where our count of lapses starts.
     pub(crate) fn handle_peer_up(&mut self, link: LinkId, sender: NodeId, outbox: &mut Outbox) {
-        self.main_links.insert(sender, link);
+        self.main_links.insert((sender, link));
         self.judge.watches.add_asker(Asker::Courier(link));
         self.send_checked(link, 0, outbox);
     }
 
     /// A link is gone, whether or not it was ours.
     pub(crate) fn handle_peer_down(&mut self, link: LinkId, sender: NodeId) {
-        if self.main_links.get(&sender) == Some(&link) {
-            self.main_links.remove(&sender);
-        }
+        self.main_links.remove(&(sender, link));
         self.judge.watches.remove_asker(Asker::Courier(link));
     }
 
@@ -110,7 +108,8 @@ impl Endpoint {
         message: CourierMessage,
         cx: &mut Context<'_>,
     ) {
-        let main = *self.main_links.get(&sender).unwrap_or(&link);
+        let mut mains = self.main_links.range((sender, LinkId(0))..=(sender, LinkId(u64::MAX)));
+        let main = mains.next_back().map_or(link, |(_, newest)| *newest);
         match message {
             CourierMessage::Offer(..) | CourierMessage::Batch(_) => {
                 self.handle_offers(Origin::Rescue(link), main, &message, cx)

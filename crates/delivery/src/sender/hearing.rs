@@ -118,6 +118,7 @@ impl Sender {
         let (changes, bit) = (self.builders.handle_beat(builder, beat), bit_of(builder));
         self.courier
             .handle_builder_peers(bit, beat.status.is_ready.then_some(beat.status.builder_peers));
+        self.courier.note_heartbeat(now);
         if changes.has_restarted {
             self.vouchings[usize::from(builder)].signed = Default::default();
         }
@@ -165,7 +166,12 @@ impl Sender {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         let is_refused = |answers: &Answers| answers.refusals.current().next().is_some();
         let (was_refused, bytes) = (is_refused(&parcel.answers), parcel.answers.refusals.bytes());
+        let before = parcel.answers.majority(self.builders.others);
         let outcome = change(&mut parcel.answers);
+        let majority = parcel.answers.majority(self.builders.others);
+        if majority != before {
+            self.majorities.push((id, childless(&parcel.contents.txs)[0], majority));
+        }
         self.refusal_bytes = self.refusal_bytes + parcel.answers.refusals.bytes() - bytes;
         if was_refused != is_refused(&parcel.answers) {
             _ = if was_refused { self.refused.remove(&id) } else { self.refused.insert(id) };

@@ -41,7 +41,7 @@ use self::tallies::Tallies;
 pub use self::tallies::Tally;
 use crate::builders::Builders;
 use crate::neighbours::Neighbours;
-use crate::parcel::{Parcel, Parcels, Vouchings};
+use crate::parcel::{Majority, Parcel, Parcels, Vouchings};
 use crate::refusals::Prospect;
 use crate::{Contents, Context, Courier};
 
@@ -92,6 +92,7 @@ pub(crate) struct Sender {
     pub for_builders: Vec<Request>,
     /// What the node has yet to take.
     pub news: Vec<News>,
+    pub majorities: Vec<(ParcelId, Txid, Majority)>,
     pub stats: SenderStats,
     rng: ChaCha8Rng,
 }
@@ -156,6 +157,7 @@ impl Sender {
             verified: Generations::default(),
             for_builders: Vec::new(),
             news: Vec::new(),
+            majorities: Vec::new(),
             stats: SenderStats::default(),
             rng,
         }

@@ -4,6 +4,7 @@ mod dials;
 mod herds;
 mod hints;
 mod hostile;
+mod links;
 mod refused;
 mod rounds;
 mod uplinks;

@@ -78,6 +78,9 @@ impl Node {
 
     /// A builder's answer can make a ladder climb, so it waits until the node is ready.
     pub(super) fn pass_on_news(&mut self) {
+        for change in self.delivery.take_majorities() {
+            self.saved.handle_majority(change);
+        }
         for news in self.delivery.take_news() {
             let builder = news.refusal.as_ref().map(|(builder, _)| *builder);
             self.held_news.insert((news.id, builder), news);

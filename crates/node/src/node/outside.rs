@@ -50,7 +50,7 @@ impl Node {
     pub fn is_pool_log_settled(&self) -> bool {
         let is_judging =
             self.saved.is_outside_behind() && self.clock.now < self.tip_moved + JUDGING_TIME;
-        !self.pool.wants_tidying() && !is_judging
+        !self.pool.wants_tidying() && !is_judging && !self.saved.is_reopening()
     }
 
     pub(super) fn log_pool_change(&mut self, change: &Change) {

@@ -1,8 +1,11 @@
 //! Whatever has happened, the builders get each open record that they would take, and receipts are true.
 
 mod confirmed;
+mod full_relays;
+mod passing_on;
 mod shapes;
 mod sizes;
+mod starting;
 mod telling;
 mod twins;
 

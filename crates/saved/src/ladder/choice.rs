@@ -1,8 +1,9 @@
 //! Which rung to show.
 
 use ferro_chain::Tx;
+use ferro_delivery::Majority;
 use ferro_linearize::FeeRate;
-use ferro_pool::blockers::Blockers;
+use ferro_pool::blockers::{Blockers, Subject};
 use ferro_pool::{Reason, Refusal};
 use ferro_relay::connected_parts;
 
@@ -12,6 +13,7 @@ use super::fellows::{Ahead, Fellows, double_spends, safe_price};
 use super::outcome::{Choice, Hindrance};
 use crate::chain_status::Outlook;
 use crate::context::{Context, worst_chunk};
+use crate::outside::roomy::Trial;
 use crate::record::Record;
 use crate::siblings::joined_to;
 
@@ -135,10 +137,27 @@ impl Contender<'_> {
             let siblings = joined_to(&part, self.siblings);
             let verdict = cx
                 .dry_run((&part, &siblings), self.record.is_verified, cx.rung_price(), false)
+                .and_then(|verdict| self.outbid_by_change(rung, &part, cx).map_or(Ok(verdict), Err))
                 .inspect_err(|refusal| blockers.add_refusal(&part, refusal, cx.pool))?;
             feerates.extend(worst_chunk(&verdict.accepted));
         }
         Ok(feerates.into_iter().min_by(|a, b| a.cmp_rate(*b)))
+    }
+
+    /// Why `txs` cannot replace a lower rung, with the saved payments from it that the builders hold and this pool lacks.
+    fn outbid_by_change(&self, rung: usize, txs: &[Tx], cx: &mut Context<'_>) -> Option<Refusal> {
+        let records = self.fellows.records;
+        let lower = self.record.rungs()[..rung].iter().map(|rung| rung.child.txid());
+        lower.filter(|txid| !cx.pool.contains(txid)).find(|txid| {
+            records.catalog.find(Subject::Tx(*txid)).any(|(slot, _)| {
+                let mut ancestors =
+                    records.cache.get(slot).into_iter().flat_map(|it| &it.record.ancestors);
+                records.cache.majority(slot) == Majority::Holds
+                    && ancestors.any(|tx| tx.txid() == *txid)
+            })
+        })?;
+        let rung_of = &|slot| records.cache.get(slot).map_or(0, |shown| shown.rung);
+        Trial { txs, ancestors: &[], records, rung_of }.verdict(cx).ok()??.err()
     }
 
     /// The ladders to wait for on a rung with this refusal. That rung must pay for the next block too.

@@ -2,15 +2,18 @@
 //!
 //! A wallet that cannot see its own payment takes the coins for unspent. So what only the floor or the
 //! cap [keeps out](Saved::kept_out), or has yet to be offered after a start, is shown as if it were pooled.
-//! As in a pool, no two that are shown spend one coin: see [`rivals`].
+//! As in a pool, no two that are shown spend one coin: see [`rivals`]. A package pays to replace them: see [`roomy`].
 
 mod rivals;
+pub(crate) mod roomy;
 
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
+use ferro_delivery::Majority;
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
+use ferro_wire::courier::ParcelId;
 
 use self::rivals::{Contest, contestants};
 use crate::catalog::{RecordSlot, State};
@@ -57,6 +60,17 @@ impl Reconciler {
 }
 
 impl Saved {
+    /// Most builders have changed their answer about a parcel, which has the transaction `txid`.
+    pub fn handle_majority(&mut self, (parcel, txid, majority): (ParcelId, Txid, Majority)) {
+        let records = &mut self.reconciler.records;
+        let owner = records.catalog.find(Subject::Tx(txid)).find_map(|(slot, _)| {
+            Some((slot, records.cache.note_majority(slot, parcel, majority)?))
+        });
+        if let Some((slot, record)) = owner {
+            self.reconciler.note_outside(slot, &record);
+        }
+    }
+
     /// The transactions that may have come into view or left it, since this was last called. Their rivals may
     /// have too, and take reads of the disk to find.
     pub fn take_stirred(&mut self, with_rivals: bool) -> Vec<Txid> {
@@ -87,6 +101,13 @@ impl Saved {
     /// Whether some that are outside the pool may not have been judged by the newest blocks yet.
     pub fn is_outside_behind(&self) -> bool {
         !self.reconciler.scanner.is_idle() && self.reconciler.records.catalog.stats().waiting > 0
+    }
+
+    /// Whether the records of undone blocks may still be taken for settled. Those that the pool has no room for
+    /// are then shown nowhere.
+    pub fn is_reopening(&self) -> bool {
+        let scanner = &self.reconciler.scanner;
+        scanner.lowest_undone_height().is_some() && !scanner.is_idle() && !scanner.lacks_rivals()
     }
 
     /// A measure of all the work on records so far, in which an input counts one. That is about a quarter of a

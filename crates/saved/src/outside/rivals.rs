@@ -1,12 +1,13 @@
 //! Which of the transactions that spend one coin is shown.
 //!
-//! A pooled one always is. Among those that are kept out, it is the one whose record pays the best feerate, as a
-//! replacement must. One that is not shown itself hides no other.
+//! A pooled one always is. Among those that are kept out, it is the latest that the builders do not refuse, since
+//! each had to pay for replacing the earlier ones. One that is not shown itself hides no other.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
 
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
+use ferro_delivery::Majority;
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 
@@ -53,11 +54,14 @@ impl<'a> Contest<'a> {
     pub(super) fn shown(&mut self, txid: Txid) -> Result<Option<Tx>, StorageError> {
         let mut family = kept_out(self.reconciler, txid, self.pool, self.chain)?;
         let own = family.first().cloned();
+        let saved = BTreeMap::from_iter(family.iter().map(|tx| (tx.txid(), tx.clone())));
         // The family has siblings too, whose rivals do not matter.
         let mut needed = BTreeSet::from([txid]);
         while let Some(at) = family.iter().position(|tx| needed.contains(&tx.txid())) {
             let tx = family.swap_remove(at);
-            if !self.pool.contains(&tx.txid()) && self.loses_a_coin(&tx)? {
+            if !self.pool.contains(&tx.txid())
+                && (self.lacks_a_coin(&tx, &saved) || self.loses_a_coin(&tx)?)
+            {
                 return Ok(None);
             }
             needed.extend(tx.outpoints().map(|coin| coin.txid));
@@ -77,6 +81,17 @@ impl<'a> Contest<'a> {
             place.insert(txs.flat_map(|tx| tx.outpoints().map(|coin| (coin, tx.txid()))).collect());
         }
         Ok(self.spends[&slot].get(&coin).copied())
+    }
+
+    /// A reader that cannot look up a coin of a transaction would wait for it for ever.
+    fn lacks_a_coin(&self, tx: &Tx, saved: &BTreeMap<Txid, Tx>) -> bool {
+        tx.outpoints().any(|coin| {
+            let pooled = || self.pool.tx(self.pool.key_of(&coin.txid)?);
+            match saved.get(&coin.txid).or_else(pooled) {
+                Some(parent) => parent.coin(coin.vout, 0).is_none(),
+                None => self.chain.coin(&coin).is_none(),
+            }
+        })
     }
 
     fn loses_a_coin(&mut self, tx: &Tx) -> Result<bool, StorageError> {
@@ -124,8 +139,9 @@ impl<'a> Contest<'a> {
 pub(super) fn best_spenders(reconciler: &Reconciler, coin: OutPoint) -> Vec<RecordSlot> {
     let open =
         reconciler.records.catalog.find(Subject::Coin(coin)).filter(|(_, entry)| entry.is_open());
+    let is_taken = |slot| reconciler.records.cache.majority(slot) != Majority::Refuses;
     let ranked = BTreeSet::from_iter(
-        open.map(|(slot, entry)| (Reverse((entry.priority, entry.recency())), slot)),
+        open.map(|(slot, entry)| (Reverse((is_taken(slot), entry.recency())), slot)),
     );
     ranked.into_iter().take(MAX_RIVALS + 1).map(|(_, slot)| slot).collect()
 }

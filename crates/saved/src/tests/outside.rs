@@ -111,3 +111,18 @@ fn a_slice_of_a_listing_has_fewer_records_if_they_are_large() {
     }
     assert_eq!(listed, sweeps);
 }
+
+#[test]
+fn a_beaten_transaction_is_not_taken_for_its_parent_after_a_start() {
+    let mut rig = full_relay();
+    let first = spend(&[coin(0)], 2_000).build();
+    let [second, bump] = [2_000, 9_000].map(|fee| spend(&[Utxo::of(&first, 0)], fee).build());
+    let third = spend(&[Utxo::of(&second, 0)], 2_000).build();
+    [&first, &second, &third, &bump].into_iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+    let catalog = &mut rig.saved.reconciler.records.catalog;
+    let (slot, _) = catalog.find(ferro_pool::blockers::Subject::Tx(third.txid())).next().unwrap();
+    catalog.update(slot, |entry| entry.state = crate::catalog::State::Unjudged);
+    for tx in [second, third] {
+        assert_eq!(rig.saved.kept_out(tx.txid(), &rig.pool, &rig.chain).unwrap(), []);
+    }
+}

@@ -1,0 +1,129 @@
+//! A relay whose pool is full of junk judges and shows its clients' packages as a pool with room does.
+//!
+//! Random wallets call the relay. Its builder has room, hears only from that relay, and is the judge.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::Txid;
+use ferro_pool::{Reason, Refusal};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const ROOMY: usize = 0;
+const FULL: usize = 1;
+
+struct Story {
+    rig: Rig,
+    rng: ChaCha8Rng,
+    saved: Vec<Tx>,
+}
+
+fn refusal(rig: &mut Rig, host: usize, txs: &[Tx]) -> Option<Refusal> {
+    let test = Call::Test { txs: txs.to_vec(), max_feerate: None };
+    let Reply::Saved(reply) = rig.ask(host, test) else { panic!("it is ready") };
+    reply.refusal().cloned()
+}
+
+fn shown(rig: &Rig, host: usize, txs: &[Tx]) -> BTreeSet<Txid> {
+    let mut find = rig.node(host).unconfirmed_txs();
+    let found = txs
+        .iter()
+        .filter(|tx| find(tx.txid()).unwrap().inspect(|found| assert_eq!(found, *tx)).is_some());
+    found.map(Tx::txid).collect()
+}
+
+impl Story {
+    /// One or two transactions, which spend a few contested coins and what the builder holds.
+    fn package(&mut self) -> Vec<Tx> {
+        let Self { rig, rng, saved } = self;
+        let held = saved.iter().filter(|tx| rig.node(ROOMY).pool().contains(&tx.txid()));
+        let outputs = held.flat_map(|tx| [0, 1].map(|vout| Utxo::of(tx, vout)));
+        let coins = Vec::from_iter((0..5).map(Utxo::genesis).chain(outputs));
+        let count = rng.random_range(1..3);
+        let spent = Vec::from_iter(coins.choose_multiple(rng, count).cloned());
+        let has_child = rng.random_bool(0.3);
+        let mut build = |coins: Vec<Utxo>| {
+            let fee_sat = (300 << rng.random_range(0..6)) + rng.random_range(0..300);
+            TxBuilder::new(coins).outputs(rng.random_range(2..5)).fee_sat(fee_sat).build()
+        };
+        let parent = build(spent);
+        let child = has_child.then(|| build(vec![Utxo::of(&parent, 0)]));
+        [parent].into_iter().chain(child).collect()
+    }
+
+    fn step(&mut self) -> Result<(), String> {
+        let txs = self.package();
+        let quote = |refusal: Refusal| refusal.shortfall_sat;
+        let refusals = [ROOMY, FULL].map(|host| refusal(&mut self.rig, host, &txs));
+        let [roomy, full] = refusals.clone().map(|refusal| refusal.map(quote));
+        if roomy != full {
+            return Err(format!(
+                "the verdicts differ: {:?}",
+                refusals.map(|it| it.map(|it| (it.shortfall_sat, it.detail)))
+            ));
+        } else if full.is_some() {
+            return Ok(());
+        }
+        submit_at(&mut self.rig, FULL, &Vec::from_iter(&txs), true);
+        self.saved.extend(txs);
+        run_ms(&mut self.rig, 8_000);
+        let [roomy, full] = [ROOMY, FULL].map(|host| shown(&self.rig, host, &self.saved));
+        let differing = [&roomy - &full, &full - &roomy];
+        (roomy == full).then_some(()).ok_or(format!("hidden, and shown in vain: {differing:?}"))
+    }
+}
+
+#[test]
+fn a_full_relay_answers_as_a_pool_with_room() {
+    let seeds = std::env::var("FULL_RELAY_SEEDS").map_or(20, |count| count.parse().unwrap());
+    let failures = (0..seeds).filter_map(|seed| {
+        let rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut story = Story { rig: quite_full_relay(), rng, saved: Vec::new() };
+        (0..25).find_map(|step| Some(format!("seed {seed}, step {step}: {}", story.step().err()?)))
+    });
+    let failures = Vec::from_iter(failures);
+    assert!(failures.is_empty(), "{} failed:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// It has evicted some junk, so that nothing small slips in either.
+fn quite_full_relay() -> Rig {
+    let mut rig = full_relay(true);
+    let junk = TxBuilder::new([Utxo::genesis(9_100)]).fee_sat(2_000_000).pad(3_800).build();
+    rig.push_as_stranger(FULL, &[vec![junk]]);
+    run_ms(&mut rig, 1_000);
+    rig
+}
+
+#[test]
+fn a_pin_that_the_builders_do_not_hold_keeps_no_claim_out() {
+    let refusals = [false, true].map(|is_withdrawn| {
+        let mut rig = quite_full_relay();
+        let large = |coins: [u32; 2], fee_sat| {
+            TxBuilder::new(coins.map(Utxo::genesis)).fee_sat(fee_sat).pad(20_000).build()
+        };
+        if !is_withdrawn {
+            hand(&mut rig, 0..1, &[&payment(1, 2_200)]);
+        }
+        submit_at(&mut rig, FULL, &[&large([0, 1], 200_000)], true);
+        if is_withdrawn {
+            submit_at(&mut rig, FULL, &[&large([1, 2], 230_000)], true);
+        }
+        refusal(&mut rig, FULL, &[payment(0, 3_000)]).map(|refusal| refusal.reason)
+    });
+    assert_eq!(refusals, [None::<Reason>; 2]);
+}
+
+#[test]
+fn a_child_that_a_sibling_pays_for_is_shown_with_all_its_parents() {
+    let mut rig = quite_full_relay();
+    let parent = TxBuilder::new([Utxo::genesis(0)]).fee_sat(0).outputs(2).pad(1_000).build();
+    let (payer, other) =
+        (TxBuilder::new([Utxo::of(&parent, 0)]).fee_sat(5_000).build(), payment(1, 300));
+    let merger = TxBuilder::new([Utxo::of(&parent, 1), Utxo::of(&other, 0)]).fee_sat(400).build();
+    submit_at(&mut rig, FULL, &[&parent, &payer], true);
+    submit_at(&mut rig, FULL, &[&other, &merger], true);
+    assert_eq!(shown(&rig, FULL, &[parent, payer, other, merger]).len(), 4);
+}
