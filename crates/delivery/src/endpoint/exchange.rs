@@ -175,7 +175,7 @@ impl Exchange {
         cx: &mut Context<'_>,
     ) {
         let shares = self.mesh.shares(request.wanted, neighbours);
-        let origin = origin_of(link, &request);
+        let (origin, is_for_others) = (origin_of(link, &request), self.is_for_others(&request));
         if let Body::Parcel(id, txs) = &request.body
             && let Some(ground) = ground
             && !shares.is_empty()
@@ -189,9 +189,10 @@ impl Exchange {
             };
             let (is_left, body) = (!txs.is_empty(), Body::Parcel(*id, txs));
             let bytes = request_bytes(&body);
-            // A large parcel goes to as many as the budget covers, and spreads from those by gossip.
-            let mut wanted = 0;
-            for (share, _) in shares.into_iter().filter(|_| is_left && bytes <= MAX_REQUEST_BYTES) {
+            // A large parcel that is sent again goes to as many as the budget covers, and spreads from those by gossip.
+            let is_covered = is_for_others || budget.left(cx.now) >= shares.len() as u64 * bytes;
+            let (may_pass, mut wanted) = (is_left && is_covered && bytes <= MAX_REQUEST_BYTES, 0);
+            for (share, _) in shares.into_iter().filter(|_| may_pass) {
                 if budget.left(cx.now) >= bytes.min(UNPAID_BYTES.1) {
                     budget.spend(bytes, cx.now);
                     wanted |= share;

@@ -39,6 +39,7 @@ pub(super) fn test(
         Some(Ok(verdict)) => {
             own.map(|own| Passed { gain_sat: verdict.accepted.fee_gain_sat(), ..own })
         }
+        Some(Err(refusal)) if own.as_ref().is_err_and(|own| asks_the_same(own, &refusal)) => own,
         Some(Err(refusal)) => {
             let own_sat = own.err().map_or(Some(0), |own| own.shortfall_sat);
             let shortfall_sat =
@@ -66,6 +67,11 @@ pub(super) fn refusal(
 ) -> Option<Refusal> {
     with_trial(package, reconciler, |trial| trial.may_replace(cx)).then_some(())?;
     test(package, reconciler, cx).ok()?.err()
+}
+
+fn asks_the_same(own: &Refusal, other: &Refusal) -> bool {
+    own.shortfall_sat == other.shortfall_sat
+        && other.conflicts.iter().all(|txid| own.conflicts.contains(txid))
 }
 
 fn with_trial<T>(
