@@ -27,9 +27,12 @@ impl Saved {
         self.watcher.handle_call(id, change, routing);
     }
 
-    /// Takes a block that the disk keeps the tip from, and returns the parents in it that armed records await.
+    /// Takes a block that the disk keeps the tip from, and returns the parents in it that armed records await, or that
+    /// fired ladders may count their deadlines from.
     pub fn handle_skimmed(&mut self, txs: &[Tx]) -> Vec<Tx> {
-        self.watcher.handle_skimmed(txs)
+        let mut sighted = self.watcher.handle_skimmed(txs);
+        sighted.extend(self.reconciler.parents_of_fired(txs));
+        sighted
     }
 
     /// Takes what a [`SearchJob`] found.

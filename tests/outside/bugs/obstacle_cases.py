@@ -1,10 +1,11 @@
-"""Cases of ladders and rescues whose obstacles only the builders see, and of refused parents."""
+"""Cases of ladders and rescues whose nodes see less than the builders, and of refused parents."""
 import time
 
 from connectors_cases import P2A, P2WPKH, Pay, Wallet, code, outcome, script, served
-from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
+from groups_cases import fee_at, hexes, point, rungs_of
+from harness import CASES, Net, Route, Tx, case, coin, happens, need, promise, run_cases, wait
 
-CASES.clear()  # those of connectors_cases
+CASES.clear()  # those of the imported files
 
 
 def climbs(has_side_member):
@@ -72,6 +73,42 @@ def two_refused_broadcasts_pay_nothing():
             child = Tx([parent.out(0), coin(4)], 9_000)  # its fee coin has been spent
             need(code(outcome((wallet if is_same_connection else other).broadcast, child)), "the child was not refused")
             check(not happens(lambda: builder.holds(parent), 2), "both broadcasts were refused, and the builder holds the parent")  # noqa: B023
+
+
+def dearest_fee_after_restarts(harm, rounds):
+    with Net(builders=1, relays=1) as (builder, relay):
+        way = Route(builder)
+        hashes = builder.start().reaches(0).mine(200)
+        relay.start(addnode=[way], published=[way]).reaches(200, 60)
+        cheats = [Tx([coin(k)], 700) for k in range(30)]
+        ladders = [rungs_of(cheat.out(0)) for cheat in cheats]
+        for k, rungs in enumerate(ladders):
+            relay.armladder([], hexes(rungs), 60, point(coin(k)))
+        builder.block(*cheats)  # The last block, so nothing may raise a ladder.
+        wait(lambda: all(builder.holds(rungs[0]) for rungs in ladders), "the first rungs")
+        for turn in range(rounds):
+            relay.stop()
+            harm(relay.data / "chain", hashes[50 + turn])
+            relay.again().reaches(201, 60)
+            time.sleep(1.5)
+            if (fee := max(fee_at(builder, rungs) or 0 for rungs in ladders)) > 1_000:
+                break
+        return fee
+
+
+def damage_the_coins_and_a_block(chain, block):
+    path = chain / f"{block}.block"
+    data = bytearray(path.read_bytes())
+    data[len(data) * 3 // 8] ^= 4
+    path.write_bytes(data)
+    (chain / "damaged").touch()
+
+
+@case
+def rebuild_past_a_damaged_block_raises_no_armed_ladder():
+    need(dearest_fee_after_restarts(lambda *_: None, 1) == 1_000, "control: a plain restart raised a ladder")
+    fee = dearest_fee_after_restarts(damage_the_coins_and_a_block, 10)
+    promise(fee == 1_000, f"no block has come, the deadline is 60 away, and the builder holds a rung of {fee} sat")
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@
 //! whatever has happened since the last reconciliation. The other modules only decide when a record is reconciled.
 
 mod beaten;
+mod deadlines;
 mod events;
 
 use std::collections::BTreeSet;
@@ -511,7 +512,7 @@ impl Reconciler {
         cx: &mut Context<'_>,
     ) -> Blockers {
         let Some(mut climb) = self.ladders.get(slot) else { return Blockers::default() };
-        if let Some(height) = record.armed_deadline_height(cx.chain) {
+        if let Some(height) = deadlines::armed_deadline(record, climb.deadline_height, cx) {
             climb.deadline_height = height;
             self.set_climb(slot, climb, None, cx.chain);
         }
