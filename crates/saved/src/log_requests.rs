@@ -28,8 +28,9 @@ pub(super) struct LogRequests {
     pub(super) buried: BTreeSet<Serial>,
     /// The records that this leader's uncommitted entries end or repeat. They are not reconciled meanwhile.
     pub(super) changing: BTreeSet<Serial>,
-    /// The records that this member has proposed, and knows that no client was told are saved.
-    unacknowledged: BTreeSet<(Timestamp, PackageId)>,
+    /// The records that this member has proposed, and knows that no client was told are saved. Each has whether a
+    /// call that double-spends it was parked after it, and adopted before it.
+    unacknowledged: BTreeMap<(Timestamp, PackageId), bool>,
     pub(super) withheld: Withheld,
     /// The ladders that those entries save. Their rungs are in the pool already.
     pub(super) ladders: Vec<Arc<Record>>,
@@ -49,10 +50,20 @@ pub(super) struct Withheld {
 impl LogRequests {
     /// A call is about to save this record for the first time.
     pub(super) fn note_proposed(&mut self, entry: &Entry) {
-        self.unacknowledged.insert((entry.timestamp, entry.id));
+        self.unacknowledged.entry((entry.timestamp, entry.id)).or_default();
         if self.unacknowledged.len() > MAX_UNACKNOWLEDGED {
             self.unacknowledged.pop_first();
         }
+    }
+
+    /// This record is about to be adopted, behind a later call that double-spends it.
+    pub(super) fn note_overtaken(&mut self, record: &Record) {
+        self.unacknowledged.insert((record.timestamp, record.id()), true);
+    }
+
+    /// Whether the call of this adopted record may yet come, and should then replace what it double-spends.
+    pub(super) fn awaits_first_call(&self, entry: &Entry) -> bool {
+        self.unacknowledged.get(&(entry.timestamp, entry.id)) == Some(&false)
     }
 
     pub(super) fn note_acknowledged(&mut self, entry: &Entry) {
@@ -61,7 +72,7 @@ impl LogRequests {
 
     /// A repeat has a timestamp of its own, so this holds whoever has led since.
     pub(super) fn may_be_acknowledged(&self, entry: &Entry) -> bool {
-        !self.unacknowledged.contains(&(entry.timestamp, entry.id))
+        !self.unacknowledged.contains_key(&(entry.timestamp, entry.id))
     }
 
     pub(super) fn share(&mut self, ancestors: &[Tx]) {

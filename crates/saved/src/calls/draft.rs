@@ -342,7 +342,7 @@ pub(super) fn first_rung(
                     // A leader may have adopted this very call from a member that had parked it.
                     entry.is_idle()
                         || old.after == record.after
-                            && !reconciler.log_requests.may_be_acknowledged(entry)
+                            && reconciler.log_requests.awaits_first_call(entry)
                 }),
             };
             let mut choice = review(&contender, &mut climb, cx);

@@ -30,6 +30,8 @@ pub(super) struct Survey {
     pub spares: Vec<RecordSlot>,
     /// Whether it double-spends one of a later call that it would not end.
     pub contests_later: bool,
+    /// Whether it double-spends one that this leader has adopted, and that was parked after it.
+    pub precedes_adopted: bool,
     /// Whether it falls short of the logged rung of an earlier one that is open.
     pub pays_too_little: bool,
     /// A later one that ends it, its later copy if that has ended, or the abandoned one whose remainder it is.
@@ -161,7 +163,7 @@ impl Survey {
                 }
             }
         }
-        self.contests_later = later.iter().any(|(_, slot)| {
+        let contested = later.iter().filter(|(_, slot)| {
             let entry = &catalog[*slot];
             let is_of_a_call = entry.is_wanted() && !entry.was_armed && !entry.is_remainder;
             is_of_a_call
@@ -169,6 +171,12 @@ impl Survey {
                 && double_spenders.contains(slot)
                 && !self.spares.contains(slot)
         });
+        for entry in Vec::from_iter(contested.map(|(_, slot)| &catalog[*slot])) {
+            match is_in_doubt(entry, reconciler, cx) {
+                true => self.precedes_adopted |= record.timestamp < entry.timestamp,
+                false => self.contests_later = true,
+            }
+        }
         self.ends.sort_unstable();
         self.ends.dedup();
         Ok(())
@@ -219,6 +227,13 @@ impl Survey {
 fn knew_arming_of(call: &Record, fired: &Record) -> bool {
     let after = call.after.filter(|_| call.fuse.is_none() && !call.is_remainder);
     after.zip(fired.fuse.as_ref()).is_some_and(|(after, fuse)| fuse.call_index <= after)
+}
+
+/// Whether no client has been told of this logged record, so that another call may take effect before or after it.
+/// Only its proposer knows that, and a former leader must rule as its successor does.
+pub(super) fn is_in_doubt(entry: &Entry, reconciler: &Reconciler, cx: &Context<'_>) -> bool {
+    cx.log.as_ref().is_some_and(|log| log.may_judge())
+        && !reconciler.log_requests.may_be_acknowledged(entry)
 }
 
 /// Whether the one that a record was [`ended_by`](Survey::ended_by) is no bump or copy.

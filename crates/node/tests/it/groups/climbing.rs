@@ -163,3 +163,38 @@ fn a_call_replaces_the_ladder_that_it_double_spends_although_its_parked_copy_cam
         assert_eq!(group.shown(&new), Some(1));
     }
 }
+
+#[test]
+fn two_parked_ladders_of_one_batch_end_as_on_a_lone_node() {
+    for has_leader in [true, false] {
+        let mut group = Group::new(17);
+        let ladders = [(2, 3_001), (3, 1_000)].map(|(fee_coin, first_sat)| {
+            let child = TxBuilder::new([1, fee_coin].map(Utxo::genesis));
+            Vec::from_iter((0..8).map(|rung| child.clone().fee_sat(first_sat << rung).build()))
+        });
+        let [leader, followers @ ..] = group.roles();
+        let after = group.rig.node(leader).group().unwrap().committed;
+        let send = |group: &mut Group, host, is_parked| {
+            for rungs in &ladders {
+                let call = Call::Routed(
+                    ferro_node::Routing { after, is_parked },
+                    ladder(rungs, 99).into(),
+                );
+                group
+                    .rig
+                    .call(host, Call::Batched(ferro_node::BatchId(is_parked.into()), call.into()));
+            }
+        };
+        if !has_leader {
+            group.rig.kill(leader, 0);
+            group.run_ms(1);
+        }
+        followers.into_iter().for_each(|follower| send(&mut group, follower, true));
+        group.run_ms(2_000);
+        let leader = group.roles()[0];
+        send(&mut group, leader, false);
+        group.run_ms(3_000);
+        assert_eq!(group.shown(&ladders[1]), Some(2), "{has_leader}");
+        assert_eq!(group.state(leader, &ladders[0][0]), Some(PackageState::Waiting));
+    }
+}

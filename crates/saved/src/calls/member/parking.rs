@@ -20,7 +20,7 @@ use crate::calls::horizon::{Lateness, Position, rise_above_kin};
 use crate::calls::relations::Handle;
 use crate::calls::request::{ImportOutcome, Request};
 use crate::calls::stop::Stop;
-use crate::calls::survey::Survey;
+use crate::calls::survey::{Survey, is_in_doubt};
 use crate::calls::{Calls, Step, Waiting, import};
 use crate::catalog::{Entry, RecordSlot};
 use crate::context::Context;
@@ -265,6 +265,9 @@ impl Calls {
         if !body.record.is_remainder {
             rise_above_kin(&mut body.record, catalog);
         }
+        if survey.precedes_adopted {
+            reconciler.log_requests.note_overtaken(&body.record);
+        }
         import::draft(Import { body, record_state, fork }, &survey, is_parked, reconciler, cx)
     }
 
@@ -352,12 +355,8 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     };
     let mut survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
     // Two calls in doubt may take effect in either order, and the dearer is most likely the other's bump.
-    // Only its proposer knows that one is in doubt, and a former leader must rule as its successor does.
-    let is_leader = cx.log.as_ref().is_some_and(|log| log.may_judge());
-    let is_in_doubt = |slot: &mut RecordSlot| {
-        is_leader && !reconciler.log_requests.may_be_acknowledged(&records.catalog[*slot])
-    };
-    survey.ends.extend(survey.spares.extract_if(.., is_in_doubt));
+    let may_end = |slot: &mut RecordSlot| is_in_doubt(&records.catalog[*slot], reconciler, cx);
+    survey.ends.extend(survey.spares.extract_if(.., may_end));
     let is_late = Lateness::of(record, &survey, records)?.is_some();
     if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
         let terms =
