@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
-- **Found by:** the independent test of a node's chain under faults
+- **Found by:** the independent test of the operator's work
 - **Cases:** `rebuild_past_a_damaged_block_raises_no_armed_ladder`
 - **Tests:** `a_fired_ladder_keeps_its_deadline_while_the_tip_is_held_below_its_parent`
 

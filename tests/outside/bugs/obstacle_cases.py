@@ -4,6 +4,7 @@ import time
 from connectors_cases import P2A, P2WPKH, Pay, Wallet, code, outcome, script, served
 from groups_cases import fee_at, hexes, point, rungs_of
 from harness import CASES, Net, Route, Tx, case, coin, happens, need, promise, run_cases, wait
+from storage_cases import pair
 
 CASES.clear()  # those of the imported files
 
@@ -109,6 +110,36 @@ def rebuild_past_a_damaged_block_raises_no_armed_ladder():
     need(dearest_fee_after_restarts(lambda *_: None, 1) == 1_000, "control: a plain restart raised a ladder")
     fee = dearest_fee_after_restarts(damage_the_coins_and_a_block, 10)
     promise(fee == 1_000, f"no block has come, the deadline is 60 away, and the builder holds a rung of {fee} sat")
+
+
+@case
+def ladder_that_the_builder_holds_climbs_although_its_own_pool_bars_it():
+    for restarts, check in (False, need), (True, promise):
+        with Net(relays=1) as (builder, relay):
+            pair(builder, relay)
+            close = Tx([coin(1)], 200, version=3)
+            parent = Tx([close.out(0)], 0, anchor=True)
+            rungs = [Tx([parent.anchor, coin(2)], 1_000 << n) for n in range(10)]
+            block = builder.block(close)
+            need(relay.reaches(2).submitladder([parent.hex], [it.hex for it in rungs], 500)["package_msg"] == "success", "it was refused")
+            wait(lambda: builder.holds(rungs[0]), "the first rung")  # noqa: B023
+            builder.invalidateblock(block)
+            builder.block(), builder.block()
+            relay.reaches(3)
+            time.sleep(1)
+            if restarts:
+                relay.stop()
+                relay.again().reaches(3)
+            time.sleep(4)
+            held = []
+            for _ in range(5):
+                held.append(next((n for n, it in enumerate(rungs) if builder.holds(it)), None))
+                template = builder.getblocktemplate({"rules": ["segwit"]})["transactions"]
+                need(held[-1] is not None and rungs[held[-1]].txid in [it["txid"] for it in template], "no block could have held it")
+                builder.block()
+                time.sleep(1.5)
+            status = relay.getpackagestatus(parent.txid)
+            check(held[-1] >= held[0] + 3, f"blocks passed over the rungs {held}; it is {status['state']}, with {status['builders']}")
 
 
 if __name__ == "__main__":

@@ -46,6 +46,7 @@ pub(crate) fn review(ladder: &Contender<'_>, climb: &mut Climb, cx: &mut Context
         choice = choose(ladder, climb, cx);
     }
     climb.acceptable_on = choice.is_acceptable.then(|| cx.chain.tip().hash);
+    climb.is_held_regardless &= !choice.is_acceptable;
     climb.waits_on = choice.is_behind().then_some(choice.rung as u8);
     choice
 }

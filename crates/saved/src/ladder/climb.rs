@@ -44,6 +44,8 @@ pub(crate) struct Climb {
     pub(super) acceptable_on: Option<BlockHash>,
     /// Whether builders held it, and at least as many as refused it, at their last news.
     is_held: Option<bool>,
+    /// Whether they all did, in news that came while this node found no rung acceptable.
+    pub(super) is_held_regardless: bool,
     /// The highest rung that their refusals have called for.
     pub(super) asked: u8,
     /// The tip at which most of them said that they hold another ladder in its place.
@@ -75,6 +77,7 @@ impl Climb {
             top,
             earned: None,
             asked: 0,
+            is_held_regardless: false,
             acceptable_on: None,
             opening: None,
             pressed_since: None,
@@ -162,7 +165,8 @@ impl Climb {
     /// Whether no block could hold its rung for now, so that none passes it over.
     pub(super) fn is_spared(&self, hindrance: Option<Hindrance>, cx: &Context<'_>) -> bool {
         match hindrance {
-            Some(Hindrance::Rule) => true,
+            // What a reorganization has left in their pools is exempt from some rules.
+            Some(Hindrance::Rule) => !self.is_held_regardless,
             // The rival may be in this pool alone.
             Some(Hindrance::ParentReplaced) => !self.is_held.unwrap_or(!cx.is_builder),
             // So may the other ladder.
@@ -270,6 +274,8 @@ impl Climb {
         self.trust.hear(record, receipts, cx.clock.now);
         let answers = receipts.holding + receipts.refusing.len();
         self.is_held = (answers > 0).then_some(2 * receipts.holding >= answers);
+        self.is_held_regardless =
+            self.acceptable_on.is_none() && receipts.holding == answers.max(1);
         self.behind_at_height = (2 * behind > answers).then(|| cx.tip_height());
     }
 

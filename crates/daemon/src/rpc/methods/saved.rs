@@ -50,8 +50,8 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "`{id, incomplete}`. `id` is random, and stays with the data directory. `incomplete` \
                  is null, or says how a start found the store: `damaged`, `missing`, or `replaced` by \
-                 an older or foreign copy. While it is set, `/health` is 503, a txid without a record \
-                 is error -28, and earlier ladders climb only for their deadlines.",
+                 an older or foreign copy. While it is set, `/health` is 503, and a txid without a \
+                 record is error -28.",
         plan: |_| {
             Ok(Plan::inspect(|node, _| {
                 let incomplete = node.incomplete().map(|mark| mark.loss.as_str());

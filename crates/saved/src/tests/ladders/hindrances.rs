@@ -288,3 +288,22 @@ fn a_small_payment_in_a_full_cluster_starts_no_fight() {
         assert_all_on_first_rungs(&mut rig, &ladders);
     }
 }
+
+#[test]
+fn a_rule_spares_a_ladder_unless_the_builders_have_held_it_since() {
+    for is_held_again in [false, true] {
+        let mut rig = relay();
+        let close = spend(&[coin(0)], 1_000).version(3).build();
+        let sweeps = rungs(spend(&[Utxo::of(&close, 0)], 0), 1_000);
+        rig.mine(&[&close]);
+        rig.save_ladder(&[], &sweeps, FAR);
+        rig.hear_of(&sweeps, None);
+        // As at a full relay, this pool lacks the rung when the close returns, so it applies the rules of version 3.
+        rig.pool = relay().pool;
+        rig.reorganize(1, &[vec![], vec![]]);
+        assert_eq!(rig.place_of(&sweeps), (0, Waiting));
+        is_held_again.then(|| rig.hear_of(&sweeps, None));
+        (0..3).for_each(|_| rig.mine(&[]));
+        assert_eq!(rig.place_of(&sweeps), (if is_held_again { 3 } else { 0 }, Waiting));
+    }
+}
