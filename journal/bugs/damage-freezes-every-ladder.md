@@ -17,7 +17,7 @@ A lost record may have been the bump that ended the ladder, and a ladder must no
 
 ## Fix
 
-Such a bump was sent before the node started. So a ladder now leaves alone only a double-spend that it meets before it has been [seen with nothing in its place](../../crates/saved/src/ladder/trust.rs): by a builder's receipt, or for ten seconds. Blocks, prices and later rivals raise it as usual.
+Such a bump was sent before the node started. So a ladder now leaves alone only a double-spend that it meets before it has had [nothing in its place for ten seconds](../../crates/saved/src/ladder/trust.rs). From then on it climbs as usual. The first form of this [trusted it too soon](ladder-outbids-its-lost-bump.md).
 
 Asking the salvage which ladders the lost bytes could have ended was rejected. A lost sector does not say what it held.
 

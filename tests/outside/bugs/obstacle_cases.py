@@ -1,4 +1,5 @@
 """Cases of ladders and rescues whose nodes see less than the builders, and of refused parents."""
+import shutil
 import time
 
 from connectors_cases import P2A, P2WPKH, Pay, Wallet, code, outcome, script, served
@@ -140,6 +141,92 @@ def ladder_that_the_builder_holds_climbs_although_its_own_pool_bars_it():
                 time.sleep(1.5)
             status = relay.getpackagestatus(parent.txid)
             check(held[-1] >= held[0] + 3, f"blocks passed over the rungs {held}; it is {status['state']}, with {status['builders']}")
+
+
+def climb_for_a_side_member(is_parent_confirmed, is_rival_first):
+    """Returns the cheapest rung that the builder allows, the one that it ends with, and whether the rival is out."""
+    with Net(1, 2) as nodes:
+        builder, relay, wallet = nodes
+        builder.start(), relay.start(addnode=[builder], settings="[pool]\nmax_vbytes = 20000\n"), wallet.start(addnode=[relay])
+        [it.reaches(0) for it in nodes]
+        parent = Tx([coin(100)], 2_000, outputs=4)
+        side, rival = Tx([parent.out(1), coin(101)], 300, outputs=2), Tx([coin(101), coin(106)], 5_000)
+        rungs = [Tx([parent.out(0), coin(105)], 3_000 + 1_500 * k) for k in range(24)]
+        if is_parent_confirmed:
+            builder.block(parent)
+            [it.reaches(1) for it in nodes]
+        for n in range(1, 40):  # The full relay keeps the rival from the wallet's node.
+            builder.accept(last := Tx([coin(n)], 2_000_000 + 2_000 * n, pad=890))
+        wait(lambda: relay.holds(last), "the relay to fill")
+        time.sleep(1)
+
+        def submit():
+            wallet.submitladder([parent.hex, side.hex], [it.hex for it in rungs], 500)
+
+        if not is_rival_first:
+            submit()
+            wait(lambda: builder.holds(rungs[0]), "the first rung")
+        wallet.pause()
+        builder.accept(rival), builder.abandonpackage(rival.txid)
+        replies = builder.batch([("testmempoolaccept", [parent.hex, side.hex, it.hex], 0) for it in rungs])
+        wallet.resume()
+        if is_rival_first:
+            submit()
+        time.sleep(4)
+        cheapest = next(k for k, reply in enumerate(replies) if reply["result"][-1].get("allowed"))
+        return cheapest, max((k for k, it in enumerate(rungs) if builder.holds(it)), default=-1), not builder.holds(rival)
+
+
+def pays_only_its_price(is_parent_confirmed):
+    enough, rung, has_won = climb_for_a_side_member(is_parent_confirmed, False)
+    need(rung <= enough, f"the control, whose rival comes second, is on rung {rung}")
+    cheapest, rung, has_won = climb_for_a_side_member(is_parent_confirmed, True)
+    promise(rung <= enough + 2, f"rung {cheapest} would do, and the builder holds rung {rung} of 23. The rival is out: {has_won}")
+
+
+@case
+def side_members_earlier_rival_costs_only_its_price():
+    pays_only_its_price(False)
+
+
+@case
+def side_members_earlier_rival_costs_only_its_price_beside_a_confirmed_parent():
+    pays_only_its_price(True)
+
+
+def pays_top(blocks=0, builder_restarts=False):
+    with Net(1, 2) as nodes:
+        builder, relay, wallet = nodes
+        builder.start(), relay.start(addnode=[builder]), wallet.start(addnode=[builder])
+        builder.reaches(0).mine(2)
+        [it.reaches(2) for it in nodes]
+        parent = Tx([coin(1)], 250)
+        rungs, bump = [Tx([parent.out(0)], fee) for fee in (1_000, 3_000, 50_000)], Tx([parent.out(0)], 9_000)
+        wallet.submitladder([parent.hex], [it.hex for it in rungs], 500)
+        wait(lambda: builder.holds(rungs[0]), "the first rung")
+        time.sleep(3)  # for a heartbeat, from which blocks count
+        wallet.stop(), shutil.copytree(wallet.data / "saved", wallet.dir / "old")
+        wallet.again().reaches(2).accept(parent, bump)
+        wait(lambda: relay.holds(bump) and builder.holds(bump), "the bump")
+        [builder.block() for _ in range(blocks)]
+        wallet.reaches(2 + blocks).stop()
+        shutil.rmtree(wallet.data / "saved"), (wallet.dir / "old").rename(wallet.data / "saved")
+        if builder_restarts:
+            builder.kill(), builder.again()
+        wallet.again().reaches(2 + blocks, 30)
+        need("incomplete" in str(wallet.health()), "the loss went unnoticed")
+        return happens(lambda: builder.holds(rungs[2]), 5)
+
+
+@case
+def blocks_take_no_ladder_over_its_lost_bump():
+    need(not pays_top(), "the control, with no block, paid too")
+    promise(not pays_top(blocks=2), "its rung of 50,000 sat has replaced the wallet's bump of 9,000")
+
+
+@case
+def builders_restart_takes_no_ladder_over_its_lost_bump():
+    promise(not pays_top(builder_restarts=True), "its rung of 50,000 sat has replaced the wallet's bump of 9,000")
 
 
 if __name__ == "__main__":

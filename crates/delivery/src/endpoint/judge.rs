@@ -207,6 +207,9 @@ impl Offer {
                     *self.fee_gain_sat.get_or_insert(0) += accepted.fee_gain_sat();
                     cx.outbox.credit(link, accepted.fee_gain_sat());
                 }
+                if accepted.has_added() && self.has_last_child(&verdict.txs) {
+                    self.withdraw_advice();
+                }
                 if let Some((txid, refusal)) = heavier_twin(&verdict.txs, cx.pool) {
                     self.fail(Answer::refused(&refusal), [txid]);
                 }
@@ -242,7 +245,7 @@ impl Offer {
 
     /// A ladder can raise only its rung, so the price of another part must not pass for the rung's, or hide it.
     fn advise(&mut self, part: &[Tx], refusal: &mut Refusal) {
-        if part.iter().any(|tx| self.childless.last() == Some(&tx.txid())) {
+        if self.has_last_child(part) {
             self.bump_sat = refusal.bump_sat();
             if self.bump_sat.is_some() && matches!(self.answer, Answer::Refused(_)) {
                 // This refusal is about to take the place of that one.
@@ -251,6 +254,18 @@ impl Offer {
         } else {
             refusal.advice.bump_sat = Some(self.bump_sat.unwrap_or(0));
         }
+    }
+
+    /// The rung has got in by itself, so a higher one must now replace it too. The next offer gets that price.
+    fn withdraw_advice(&mut self) {
+        self.bump_sat = None;
+        if let Answer::Refused(refusal) = &mut self.answer {
+            refusal.advice.bump_sat = refusal.advice.bump_sat.and(Some(0));
+        }
+    }
+
+    fn has_last_child(&self, part: &[Tx]) -> bool {
+        part.iter().any(|tx| self.childless.last() == Some(&tx.txid()))
     }
 
     fn fail(&mut self, answer: Answer, blockers: impl IntoIterator<Item = Txid>) {

@@ -1,7 +1,7 @@
 //! Whether a ladder from before a [loss](crate::Incomplete) may outbid what double-spends it.
 //!
 //! That may be its wallet's own bump, whose record was lost. But such a bump was sent before this start, and nobody
-//! offers it any more. So once the ladder has been seen with nothing in its place, whatever comes later is a rival.
+//! offers it any more. So once the ladder has had nothing in its place for a while, whatever comes later is a rival.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use ferro_wire::Moment;
 use crate::context::Context;
 use crate::record::Record;
 
-/// Without a receipt, this is how long gossip and the builders have to show a bump.
+/// How long gossip and the builders have to show a bump. A receipt proves nothing, since its builder may have just started.
 const SHOWS_WITHIN: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,8 +36,6 @@ impl Trust {
             receipts.refusing.iter().any(|(_, refusal)| has_rival(refusal));
         if self.is_contested_at_builders {
             self.from.take_if(|from| now < *from);
-        } else if receipts.holding > 0 {
-            self.from = Some(now);
         }
     }
 
@@ -52,6 +50,11 @@ impl Trust {
         } else {
             self.from.get_or_insert(cx.clock.now + SHOWS_WITHIN);
         }
-        self.from.is_none()
+        self.from.is_none_or(|from| cx.clock.now < from)
+    }
+
+    /// Whether a suspicion will end by itself, unless a double-spend comes.
+    pub fn is_uncontested(&self) -> bool {
+        self.from.is_some()
     }
 }

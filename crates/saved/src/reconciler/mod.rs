@@ -31,7 +31,6 @@ use super::ladder::choice::{Contender, review};
 use super::ladder::climb::Climb;
 use super::ladder::consent::Consent;
 use super::ladder::fellows::Fellows;
-use super::ladder::outcome::Choice;
 use super::ladder::{Alarm, Ladders};
 use super::log_requests::LogRequests;
 use super::offer::{offer, swap_lighter};
@@ -537,7 +536,12 @@ impl Reconciler {
             && let rung = climb.known(record, cx)
             && climb.trust.suspects_bump(record, &outlook.rungs[rung].unconfirmed, cx)
         {
-            choice = Choice { rung, alarm: None, blockers: Blockers::default(), ..choice };
+            if climb.trust.is_uncontested() {
+                choice.blockers.is_incomplete |= choice.rung != rung;
+            } else {
+                (choice.alarm, choice.blockers) = Default::default();
+            }
+            choice.rung = rung;
         } else if let Some(log) = cx.log.as_deref() {
             climb.opening =
                 climb.opening.or((is_opening && climb.least() == 0).then_some(choice.rung as u8));

@@ -96,3 +96,23 @@ fn a_pin_in_its_own_pool_keeps_no_ladder_from_the_rung_that_the_builders_ask_for
     world.pool_only_at(&[0, 1], &[vec![pay(Utxo::of(&parent, 0), 2_500)]]);
     assert_eq!([0, world.wallet].map(|host| world.rung_at(host)), [Some(2), Some(0)]);
 }
+
+#[test]
+fn a_rung_that_gets_in_by_itself_leaves_no_stale_price() {
+    for is_confirmed in [true, false] {
+        let mut world = world(true, 64);
+        let parent = world.parent.clone();
+        world.rungs = (1..=40).map(|it| pay(Utxo::of(&parent, 0), it * 1_000)).collect();
+        if is_confirmed {
+            world.mine_at(0, Some(vec![parent.clone()]));
+        }
+        world.pool_only_at(&[0, 1], &[vec![pay(Utxo::genesis(9), 5_000)]]);
+        world.rig.carries_gossip = false;
+        let side = TxBuilder::new([Utxo::of(&parent, 1), Utxo::genesis(9)]).fee_sat(300).build();
+        let rungs = world.rungs.clone();
+        submit(&mut world, &[&parent, &side], rungs);
+        // The rival's 5,000 sat, the first rung's 1,000, and their own bytes.
+        assert!(world.rung_at(0) <= Some(6), "{is_confirmed} {:?}", world.rung_at(0));
+        assert!(world.rig.node(0).pool().contains(&side.txid()), "{is_confirmed}");
+    }
+}

@@ -23,12 +23,14 @@ fn rival() -> Tx {
 fn blocks_raise_a_ladder_from_before_a_loss() {
     let (mut rig, ladder) = after_damage();
     rig.mine(&[]);
-    assert_eq!(rig.place_of(&ladder).0, 1);
+    assert!(rig.pool.contains(&ladder[0].txid()), "a lost bump has had no time to show");
+    rig.run_for(Duration::from_secs(10));
+    assert!(rig.pool.contains(&ladder[1].txid()));
 }
 
 #[test]
 fn a_ladder_from_before_a_loss_outbids_what_comes_after_it_was_seen_alone() {
-    for (has_receipt, wait_s, rung) in [(true, 0, 2), (false, 10, 2), (false, 0, 0)] {
+    for (has_receipt, wait_s, rung) in [(true, 0, 0), (false, 10, 2), (false, 0, 0)] {
         let (mut rig, ladder) = after_damage();
         has_receipt.then(|| rig.hear_of(&ladder, None));
         rig.run_for(Duration::from_secs(wait_s));
