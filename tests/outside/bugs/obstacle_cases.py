@@ -229,5 +229,37 @@ def builders_restart_takes_no_ladder_over_its_lost_bump():
     promise(not pays_top(builder_restarts=True), "its rung of 50,000 sat has replaced the wallet's bump of 9,000")
 
 
+def rungs_held(is_hidden):
+    with Net(1, 2) as nodes:
+        builder, relay, wallet = nodes
+        small = "[pool]\nmax_vbytes = 20000\n" if is_hidden else ""
+        builder.start(), relay.start(addnode=[builder], settings=small), wallet.start(addnode=[relay])
+        [it.reaches(0) for it in nodes]
+        for n in range(1, 40):  # A full relay keeps the rival from the wallet's node.
+            builder.accept(last := Tx([coin(n)], 2_000_000 + 2_000 * n, pad=890))
+        wait(lambda: relay.holds(last), "the relay to fill")
+        time.sleep(1)
+        parent, rival = Tx([coin(100)], 500, outputs=6), Tx([coin(100), coin(106)], 12_000)
+        ladders = [[Tx([parent.out(n), coin(110 + n)], 3_000 + 1_500 * k) for k in range(24)] for n in range(3)]
+        owner = builder if is_hidden is None else wallet
+        for rungs in ladders:
+            owner.submitladder([parent.hex], [it.hex for it in rungs], 500)
+        wait(lambda: all(builder.holds(rungs[0]) for rungs in ladders), "the first rungs")
+        time.sleep(1)
+        source = relay if is_hidden is None else builder
+        source.accept(rival)
+        time.sleep(6)
+        need(not builder.holds(rival), "the rival was not outbid")
+        return [max((k for k, it in enumerate(rungs) if builder.holds(it)), default=-1) for rungs in ladders]
+
+
+@case
+def one_ladder_pays_for_the_rival_of_a_shared_parent():
+    control = rungs_held(None)
+    need(sum(k > 0 for k in control) == 1, f"the control, with the ladders at the builder, is on rungs {control}")
+    seen = [rungs_held(is_hidden) for is_hidden in (False, True)]
+    promise(all(sum(it) <= sum(control) for it in seen), f"{control} would do. With the rival gossiped, and hidden: {seen}")
+
+
 if __name__ == "__main__":
     run_cases()
