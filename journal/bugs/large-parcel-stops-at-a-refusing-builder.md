@@ -17,7 +17,7 @@ A builder passed on a parcel that it had refused only if all the copies fitted i
 
 ## Fix
 
-It gives the parcel to as many builders as that budget covers, and asks the rest.
+When the parcel comes again for the others, it goes to as many as that budget covers. Doing so the first time too let a flood of junk spend every builder's budget, which a test of free relay caught.
 
 ## Cost
 

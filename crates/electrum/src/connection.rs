@@ -156,7 +156,8 @@ async fn read_requests(
             ..=SHORT_LINE_BYTES => (line.len(), decode(&line)),
             bytes => (bytes, caller.in_lane(Lane::Decode, move |_| decode(&line)).await),
         };
-        let bytes = bytes + (4 + request.calls.len()) * OVERHEAD_BYTES;
+        let arguments = request.calls.iter().filter_map(Step::call).map(Call::overhead_bytes);
+        let bytes = bytes + (4 + request.calls.len()) * OVERHEAD_BYTES + arguments.sum::<usize>();
         charge.set(bytes);
         gathered.push((request, bytes, charge));
     }

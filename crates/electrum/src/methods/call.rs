@@ -17,6 +17,9 @@ pub fn json(result: impl Serialize) -> Outcome {
 /// No method takes more. Later versions of the protocol may add some, so extra ones are ignored.
 const MAX_PARAMS: usize = 8;
 
+/// About what each takes besides its text.
+const PARAM_BYTES: usize = 128;
+
 pub struct Call {
     pub method: String,
     params: Params,
@@ -32,7 +35,7 @@ impl From<Request<'_>> for Call {
         let text = request.params.map_or("[]", RawValue::get);
         let params = if text.starts_with('[') {
             let all: Vec<&RawValue> = serde_json::from_str(text).unwrap_or_default();
-            Params::Positional(all.into_iter().take(MAX_PARAMS).map(ToOwned::to_owned).collect())
+            Params::Positional(all.iter().take(MAX_PARAMS).map(|&value| value.to_owned()).collect())
         } else {
             let all: HashMap<String, _> = serde_json::from_str(text).unwrap_or_default();
             Params::Named(all.into_iter().take(MAX_PARAMS).collect())
@@ -42,6 +45,14 @@ impl From<Request<'_>> for Call {
 }
 
 impl Call {
+    /// About the memory of its arguments, besides their text.
+    pub fn overhead_bytes(&self) -> usize {
+        match &self.params {
+            Params::Positional(values) => PARAM_BYTES * values.len(),
+            Params::Named(values) => PARAM_BYTES * values.len(),
+        }
+    }
+
     pub fn is_broadcast(&self) -> bool {
         matches!(
             self.method.strip_prefix("blockchain.transaction.broadcast"),
