@@ -9,5 +9,5 @@ No quote was wrong. Eight seeds reported nothing.
 | 6501, 6507 | A false `confirmed` event | [A bug](../bugs/rearmed-ladder-names-the-wrong-rung.md). Seeds from 6509 on ran with its fix. |
 | 6501 | `holding` was 0 for three packages that the builders held | `asked` was false, which the checker does not read. They [waited for a replaced parent](../bugs/waiting-remainder-says-no-builder-holds-it.md). |
 | 6504, 6512 | Three children were not offered | Their statuses name a replaced parent, for which the specification has them wait. The record of 6504 shows that bump. That of 6512 was not read. |
-| 6504 | One builder lacked a package 12 s after a partition healed | Not traced. It has version 3, and the healing undid its parent's block. |
+| 6504 | One builder lacked a package 12 s after a partition healed | No bug. It has version 3, and the healing left it two unconfirmed ancestors. That builder said so, and had it as soon as they had confirmed. |
 | 6504, 6512 | A ladder was one rung above the checker's bound | Not traced. |
