@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::rig::{Rig, network};
 
 /// `FERRO_SEEDS` asks for more.
-const SEEDS: u64 = 24;
+const SEEDS: u64 = 96;
 const STEPS: usize = 60;
 const BUILDER: usize = 0;
 /// This relay is given nothing but by its peers.
