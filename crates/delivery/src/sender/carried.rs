@@ -97,14 +97,18 @@ impl Sender {
         }
     }
 
-    /// Sends a parcel through every carrier. Returns false if the budget is spent.
-    pub(super) fn send_to_all(
+    /// Sends a parcel through every carrier, unless it `needs_one` only. Returns false if the budget is spent.
+    pub(super) fn send_copies(
         &mut self,
         id: ParcelId,
         wanted: BuilderSet,
+        needs_one: bool,
         cx: &mut Context<'_>,
     ) -> bool {
-        let links = self.neighbours.for_retry(&mut self.rng);
+        let links = match needs_one {
+            true => self.neighbours.for_package(cx.routes).into_iter().take(1).collect(),
+            false => self.neighbours.for_retry(&mut self.rng),
+        };
         self.send_again(id, wanted, &links, cx)
     }
 

@@ -60,7 +60,15 @@ impl Silences {
         positions(builders).filter(is_silent).map(bit_of).sum()
     }
 
-    /// The same for rescues alone.
+    /// Those of them that following up every parcel has not cured.
+    pub fn lasting(&self, builders: BuilderSet, now: Moment) -> BuilderSet {
+        let lasts = |builder: &u16| {
+            self.0[usize::from(*builder)].iter().flatten().any(|it| now - it.began_at >= ONSET)
+        };
+        positions(builders).filter(lasts).map(bit_of).sum()
+    }
+
+    /// The same as [`among`](Self::among), for rescues alone.
     pub fn among_for_rescues(&self, builders: BuilderSet) -> BuilderSet {
         let is_silent = |it: &u16| self.0[usize::from(*it)][FollowUp::Rescue as usize].is_some();
         positions(builders).filter(is_silent).map(bit_of).sum()

@@ -518,7 +518,9 @@ impl Sender {
         let worth = if is_worth_copies { pursued & !in_line } else { 0 };
         let copied =
             worth & !decided | self.silences.take_turns(worth & decided, FollowUp::Probe, now);
-        let is_sent = copied != 0 && self.send_to_all(id, copied, cx);
+        // Most builders have it, and pass it on. More copies have lately not made the rest any quicker.
+        let needs_one = !is_unheard && copied & !lagging & !self.silences.lasting(copied, now) == 0;
+        let is_sent = copied != 0 && self.send_copies(id, copied, needs_one, cx);
         self.ask_by_carrier(id, carried & if is_sent { pursued & !copied } else { pursued });
         self.go_on_waiting(id, attempt, now);
     }

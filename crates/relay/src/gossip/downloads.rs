@@ -159,8 +159,8 @@ impl Downloads {
         let (is_behind, is_slow_tick) =
             (now < self.behind_until, self.ticks.is_multiple_of(SLOW_TICKS));
         // An overload makes receipts and peers late too, and a hurry would feed it.
-        let is_hurried =
-            (cx.is_unanswered || self.is_besieged) && !is_behind && !self.is_congested(common, now);
+        let is_congested = self.is_congested(common, now);
+        let is_hurried = (cx.is_unanswered || self.is_besieged) && !is_behind && !is_congested;
         self.in_flight.is_hurried = is_hurried;
         let counts = is_slow_tick || !is_behind;
         let step = if is_behind && !cx.is_unanswered { period / SLOW_TICKS as u32 } else { period };
@@ -176,6 +176,9 @@ impl Downloads {
         links.retain(|&link| {
             let mut fetcher = self.fetcher(link, common, cx);
             fetcher.supplier.window.widest_bytes = widest_bytes;
+            if is_congested {
+                fetcher.supplier.window.forgive_lateness();
+            }
             if counts && moves_on {
                 fetcher.await_answers(step);
             }

@@ -364,7 +364,9 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
         let least = refill::least_in_next_block(cx.pool);
-        self.sync.handle_page(link, (end, least), &self.common, &mut self.rng, cx.clock.now)?;
+        let now = cx.clock.now;
+        let took = self.sync.handle_page(link, (end, least), &self.common, &mut self.rng, now)?;
+        self.downloads.fetcher(link, &mut self.common, cx).supplier.window.hear_page(took, now);
         self.take_offers(link, offers, Source::Sync, cx);
         Ok(())
     }

@@ -300,7 +300,7 @@ impl PoolSync {
         self.budget.spend(named as u64, now);
     }
 
-    /// A page has come. Its offers are the caller's to pursue. Nothing under `least` can be in the next block.
+    /// Returns how long a page has taken. Its offers are the caller's to pursue. Nothing under `least` can be in the next block.
     pub(super) fn handle_page(
         &mut self,
         link: LinkId,
@@ -308,7 +308,7 @@ impl PoolSync {
         common: &Common,
         rng: &mut impl Rng,
         now: Moment,
-    ) -> Result<(), &'static str> {
+    ) -> Result<Duration, &'static str> {
         let (stale_before, peer) = (self.stale_before, self.progress(link));
         let start = peer.owed.take().ok_or("a page that was not asked for")?;
         let took = now - peer.asked;
@@ -339,7 +339,7 @@ impl PoolSync {
             PageEnd::OtherTip if !may_look_back(common, now) => now + OTHER_TIP_GAP,
             _ => peer.asked + FULL_PAGE_GAP,
         };
-        Ok(())
+        Ok(took)
     }
 
     fn links(&self) -> Vec<LinkId> {

@@ -152,6 +152,13 @@ impl Window {
         self.last_heard = Some((now, took >= PATIENCE));
     }
 
+    /// A page is here. Only a very slow one says anything of the way, since pages wait for all of a peer's other work.
+    pub(super) fn hear_page(&mut self, took: Duration, now: Moment) {
+        if took >= 3 * PATIENCE {
+            self.last_heard = Some((now, true));
+        }
+    }
+
     /// Whether its last packages were late, if it has brought any since then.
     pub(super) fn was_late_since(&self, then: Moment) -> Option<bool> {
         self.last_heard.filter(|(at, _)| *at >= then).map(|(_, was_late)| was_late)
@@ -208,6 +215,11 @@ impl Window {
         }
         self.strikes_end = (self.strikes_end.max(now) + STRIKE).min(now + 6 * STRIKE);
         true
+    }
+
+    /// The delay was our own network's, and what we asked for may well have confirmed meanwhile.
+    pub(super) fn forgive_lateness(&mut self) {
+        (self.strikes_end, self.letdowns) = (Moment::START, 0);
     }
 
     /// Says whether nearly all of the peer's offers are needed. A link with little traffic would take long to show

@@ -53,7 +53,6 @@ fn payments_reach_starved_builders_in_time_from_relays_that_are_not_starved() {
 
 /// One builder of six has half the packets that it needs for 15 s. Packages are timed from 30 s after that.
 #[test]
-#[should_panic(expected = "known bug squeezed-builder-recovers-slowly")]
 fn builders_with_twice_the_packets_that_they_need_recover_from_a_squeeze() {
     let summary = crate::sim("squeeze --nodes 30 --builders 6 --seconds 10 --tx-per-s 10");
     println!("{summary}");
@@ -62,7 +61,7 @@ fn builders_with_twice_the_packets_that_they_need_recover_from_a_squeeze() {
     assert!(10 * summary.late < summary.eligible, "the builders have collapsed");
     assert!(queueing <= 3.0, "the overload has spread to most builders");
     assert!(summary.violations == 0 && summary.eligible > 200, "more than time was lost");
-    assert!(summary.passed() && queueing == 0.0, "known bug squeezed-builder-recovers-slowly");
+    assert!(summary.passed() && queueing == 0.0, "a builder has not recovered");
 }
 
 /// Pooling the packages that are timed would alone take each builder three times the CPU that it has.
