@@ -77,9 +77,20 @@ struct Judging {
 pub(crate) struct Ways<'a> {
     /// The courier's links to builders that are ready.
     pub builders: Vec<(BuilderSet, LinkId)>,
+    /// Those that answer the node's own requests late.
+    pub lagging: BuilderSet,
     /// Every builder of the network.
     pub all: BuilderSet,
     pub neighbours: &'a mut Neighbours,
+}
+
+impl Ways<'_> {
+    /// Leaves out the builders that lag, if another of the `wanted` can take a request for them all.
+    fn avoid_lagging(&mut self, wanted: BuilderSet) {
+        if self.builders.iter().any(|(bit, _)| bit & wanted & !self.lagging != 0) {
+            self.builders.retain(|(bit, _)| bit & self.lagging == 0);
+        }
+    }
 }
 
 impl Carrier {
@@ -174,7 +185,7 @@ impl Carrier {
         &mut self,
         from: LinkId,
         (mut request, paid_sat): (Request, u64),
-        ways: Ways<'_>,
+        mut ways: Ways<'_>,
         cx: &mut Context<'_>,
     ) {
         let (bytes, now) = (request_bytes(&request.body), cx.now);
@@ -188,7 +199,7 @@ impl Carrier {
         }
         let Some(quietness) = self.quietness.get_mut(&from) else { return };
         let budget = &mut quietness[usize::from(request.is_urgent) + 2 * request.path.len().min(1)];
-        let paid_bytes = paid_sat / SAT_PER_BYTE[usize::from(request.is_urgent)];
+        let paid_bytes = paid_bytes(&request, paid_sat);
         let is_paid = paid_bytes >= bytes;
         // What the last carrier has taken for junk must not make that carrier seem busy.
         let is_junk = !is_paid
@@ -200,6 +211,7 @@ impl Carrier {
             if is_paid { LOAD_BYTES.1 } else { budget.left(now) * u64::from(request.rank.min(1)) };
         if is_junk {
             (request.is_urgent, request.is_wide, request.rank) = (false, false, 0);
+            ways.avoid_lagging(request.wanted);
         }
         let kind = usize::from(request.is_urgent);
         let take = |allowance: &mut Budget, bytes: u64| {
@@ -316,6 +328,11 @@ fn send_to_builders(request: Request, links: &[(BuilderSet, LinkId)], outbox: &m
         rest &= !bit;
     }
     outbox.send(entry, Request { wanted: rest, ..request });
+}
+
+/// The bytes of a request that are paid for, if it has added this much to the pool's fees.
+pub(crate) fn paid_bytes(request: &Request, added_sat: u64) -> u64 {
+    added_sat / SAT_PER_BYTE[usize::from(request.is_urgent)]
 }
 
 /// The account that a request is charged to.

@@ -351,7 +351,8 @@ impl Delivery {
         let (Some(carrier), Some(request)) = (&mut self.carrier, request) else { return };
         let Sender { courier, builders, neighbours, .. } = &mut self.sender;
         let (all, builders) = (builders.others, courier.links_to(builders.ready(cx.now)));
-        carrier.pass_on(from, request, Ways { builders, all, neighbours }, cx);
+        let lagging = courier.lagging(cx.now);
+        carrier.pass_on(from, request, Ways { builders, lagging, all, neighbours }, cx);
     }
 
     fn pass_back(

@@ -13,12 +13,13 @@ use ferro_wire::carry::{Body, Finding, Key, MAX_HOPS, RENEWALS_RANK, Request, di
 use ferro_wire::courier::{Answer, Question, start_of};
 use ferro_wire::{LinkId, Message, Moment};
 
+use super::excess::Excess;
 use super::judge::{Judge, NAME_OPS, Offer};
 use super::mesh::Mesh;
 use super::signer::{Address, Signer};
 use super::watches::{Watch, Watches};
-use crate::carrier::{REQUEST_OPS, blameless, is_pooled, origin_of, priority_of};
 use crate::contents::{MAX_REQUEST_BYTES, question_about, request_bytes};
+use crate::carrier::{REQUEST_OPS, blameless, is_pooled, origin_of, paid_bytes, priority_of};
 use crate::context::Context;
 use crate::neighbours::Neighbours;
 
@@ -29,6 +30,8 @@ const PASSED_NAME_OPS: u64 = 8;
 const PASSED_BYTES: (u64, u64) = (4 << 20, 16 << 20);
 /// The same for parcels that were outbid, or come again. Nobody has paid for those, so this is all the free relay that there is.
 const UNPAID_BYTES: (u64, u64) = (64 << 10, 256 << 10);
+/// What the others are sent of strangers' unpaid requests, questions included, before busy links are left out.
+const STRANGERS_BYTES: (u64, u64) = (32 << 10, 256 << 10);
 /// The least time between the batches of all that is not urgent.
 const BATCH: Duration = Duration::from_millis(50);
 
@@ -37,6 +40,8 @@ pub(crate) struct Exchange {
     pub mesh: Mesh,
     passed: [Budget; 2],
     unpaid: Budget,
+    /// For low ranks and for high ones, so that a carrier's busy neighbours take nothing from its quiet ones.
+    strangers: [Excess; 2],
     batch: Vec<(LinkId, Message)>,
     next_batch_at: Moment,
     pub passed_on: u64,
@@ -59,11 +64,16 @@ impl Exchange {
             signer: Signer::new(key, epoch),
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),
             unpaid: Budget::new(UNPAID_BYTES.0, UNPAID_BYTES.1, now),
+            strangers: [STRANGERS_BYTES; 2].map(|bytes| Excess::new(bytes, now)),
             batch: Vec::new(),
             next_batch_at: now,
             passed_on: 0,
             dropped: 0,
         }
+    }
+
+    pub(super) fn handle_peer_down(&mut self, link: LinkId) {
+        self.strangers.iter_mut().for_each(|excess| excess.handle_peer_down(link));
     }
 
     pub(super) fn handle_request(
@@ -108,7 +118,10 @@ impl Exchange {
                 let is_for_others = self.is_for_others(&request);
                 let ground =
                     is_first.then_some(Ground::New).or(is_for_others.then_some(Ground::Unpaid));
-                return self.tell_others(link, *request, ground, neighbours, cx);
+                if is_first || !self.is_of_a_flood(link, &request, cx) {
+                    self.tell_others(link, *request, ground, neighbours, cx);
+                }
+                return;
             }
             Body::Questions(_) if request.wanted & self.mesh.own == 0 => {}
             // Late answers bring renewals, which would make them later still. Their source will ask again.
@@ -124,7 +137,9 @@ impl Exchange {
             }
             _ => return,
         }
-        self.ask_others(link, *request, neighbours, cx);
+        if !self.is_of_a_flood(link, &request, cx) {
+            self.ask_others(link, *request, neighbours, cx);
+        }
     }
 
     pub(super) fn handle_judged(
@@ -157,7 +172,23 @@ impl Exchange {
             (is_outbid && request.rank > 0).then_some(Ground::Unpaid)
         };
         self.answer(link, &request, [(key, finding)]);
-        self.tell_others(link, *request, ground, neighbours, cx);
+        let paid = paid_bytes(&request, offer.fee_gain_sat.unwrap_or(0));
+        let is_paid = paid > 0 && (!request.is_urgent || paid >= offer.bytes);
+        if is_paid || !self.is_of_a_flood(link, &request, cx) {
+            self.tell_others(link, *request, ground, neighbours, cx);
+        }
+    }
+
+    /// Counts an unpaid request, and returns whether the other builders are to be spared it.
+    fn is_of_a_flood(&mut self, link: LinkId, request: &Request, cx: &Context<'_>) -> bool {
+        // A bump loop has credit. No carrier has looked at what it sends us itself.
+        let is_unvetted = request.is_urgent && request.path.is_empty();
+        let excess = &mut self.strangers[usize::from(request.rank > u8::MAX / 2)];
+        let is_of_a_flood = request.wanted & !self.mesh.own != 0
+            && (is_unvetted || cx.intake.is_stranger(origin_of(link, request)))
+            && excess.is_exceeded_by(link, request_bytes(&request.body), cx.now);
+        self.dropped += u64::from(is_of_a_flood);
+        is_of_a_flood
     }
 
     /// What is sent again for the others alone is lacking there, or owed a quote.

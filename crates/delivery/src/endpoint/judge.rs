@@ -9,6 +9,7 @@ use ferro_relay::intake::{Arrival, Origin, Outcome, Verdict};
 use ferro_relay::{childless, connected_parts};
 use ferro_wire::carry::{Key, Request};
 use ferro_wire::courier::{Answer, Question, start_of};
+use ferro_wire::gossip::bytes_of;
 
 use super::watches::{Watch, Watches};
 use crate::contents::{LARGE_BYTES, parcel_cost_bytes};
@@ -47,6 +48,8 @@ pub(super) struct Offer {
     pub fee_gain_sat: Option<u64>,
     /// What watching it has cost.
     pub ops: u64,
+    /// The size of its transactions.
+    pub bytes: u64,
     priority: u32,
     is_large: bool,
     childless: Vec<Txid>,
@@ -76,6 +79,7 @@ impl Judge {
         if offer.childless.len() > MAX_TXIDS {
             return false;
         }
+        offer.bytes = bytes_of(txs);
         offer.is_large = parcel_cost_bytes(txs.iter()) > LARGE_BYTES;
         self.tokens += 1;
         if let Watch::Carried { key, .. } = offer.watch {
@@ -164,6 +168,7 @@ impl Offer {
             answer,
             fee_gain_sat,
             ops,
+            bytes: 0,
             priority,
             is_large: false,
             childless,

@@ -2,6 +2,7 @@
 //!
 //! This file serves couriers, whose links prove who has answered. The `exchange` serves carriers, and signs.
 
+mod excess;
 mod exchange;
 mod judge;
 mod mesh;
@@ -20,6 +21,7 @@ use ferro_wire::carry::{Finding, Request};
 use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
 use ferro_wire::{LinkId, Moment, NodeId};
 
+use self::excess::Excess;
 use self::exchange::Exchange;
 pub use self::judge::heavier_twin;
 use self::judge::{Judge, NAME_OPS, Offer};
@@ -36,6 +38,10 @@ const REQUEST_OPS: u64 = 600;
 const TRUSTED: (u32, Duration) = (2 << 10, Duration::from_secs(1));
 /// Identities are free, so only this many are, in a second and at once.
 const TRUSTED_OFFERS: (u64, u64) = (200, 200);
+/// The offers that couriers may have refused, in bytes a second and at once.
+const REFUSED_BYTES: (u64, u64) = (1 << 20, 8 << 20);
+/// What a busy link is charged for each byte beyond that, so that each class is read at 400 kB a second.
+const EXCESS_BYTE_OPS: u64 = 32;
 
 /// A builder's end of every courier link, and of every carrier's request.
 pub struct Endpoint {
@@ -47,6 +53,7 @@ pub struct Endpoint {
     replies: Replies,
     offered_at: Generations<Option<LinkId>, Moment, 16_384>,
     trust: Budget,
+    refused: Excess,
     stats: EndpointStats,
 }
 
@@ -69,7 +76,8 @@ impl Endpoint {
         let exchange = key.map(|(key, epoch)| Box::new(Exchange::new(key, epoch, now)));
         let (main_links, replies, offered_at, stats) = Default::default();
         let trust = Budget::new(TRUSTED_OFFERS.0, TRUSTED_OFFERS.1, now);
-        Self { judge: Judge::new(seed), exchange, main_links, replies, offered_at, trust, stats }
+        let (judge, refused) = (Judge::new(seed), Excess::new(REFUSED_BYTES, now));
+        Self { judge, exchange, main_links, replies, offered_at, trust, refused, stats }
     }
 
     /// Tells a sender that has dialled us where our count of lapses starts.
@@ -83,6 +91,8 @@ impl Endpoint {
     pub(crate) fn handle_peer_down(&mut self, link: LinkId, sender: NodeId) {
         self.main_links.remove(&(sender, link));
         self.judge.watches.remove_asker(Asker::Courier(link));
+        self.refused.handle_peer_down(link);
+        self.exchange.iter_mut().for_each(|exchange| exchange.handle_peer_down(link));
     }
 
     /// Takes a message from a sender's main link.
@@ -146,6 +156,7 @@ impl Endpoint {
                 cx.outbox.credit(link, fee_sat);
                 cx.intake.reward(Origin::Courier(link));
             }
+            self.pace_refusals(&offer, cx);
             let has_added = offer.fee_gain_sat.is_some();
             let warning =
                 if has_added { None } else { charge(Origin::Courier(link), offer.ops, cx) };
@@ -256,6 +267,15 @@ impl Endpoint {
         let warning = charge(origin, receiving_ops(txs), cx);
         self.count(&answer, false);
         self.send_receipt((link, id), (answer, warning), is_batched, cx);
+    }
+
+    /// Has a link that floods us with offers that we refuse read more slowly.
+    fn pace_refusals(&mut self, offer: &Offer, cx: &mut Context<'_>) {
+        if let (Answer::Refused(_), Some(link)) = (&offer.answer, offer.origin.link())
+            && self.refused.is_exceeded_by(link, offer.bytes, cx.now)
+        {
+            cx.intake.charge(offer.origin, EXCESS_BYTE_OPS * offer.bytes, cx.now, cx.outbox);
+        }
     }
 
     fn send_receipt(

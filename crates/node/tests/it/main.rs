@@ -23,4 +23,5 @@ mod rulings;
 mod searches;
 mod signatures;
 mod slow_disk;
+mod unpaid;
 mod watching;

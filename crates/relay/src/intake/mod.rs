@@ -249,6 +249,11 @@ impl Intake {
         self.meter.standing(origin).is_some()
     }
 
+    /// Whether anyone could be this origin: we did not choose it, and it has no credit.
+    pub fn is_stranger(&self, origin: Origin) -> bool {
+        self.meter.standing(origin).is_none_or(|standing| standing.class.trust == Trust::Stranger)
+    }
+
     /// Follows one change of the pool, whatever caused it.
     pub fn handle_pool_change(&mut self, change: &Change) {
         match change {
