@@ -28,13 +28,7 @@ fn every_plant_fails_every_scenario_that_claims_to_cover_it() {
         }
         plants.into_par_iter().for_each(|plant| {
             let arguments = format!("{arguments} --plant {}", name_of(plant));
-            let mut plan = plan(&arguments);
-            // At this size `hostile` queues six seconds of traffic at a builder's network card. The moves of a
-            // contest, which are two seconds apart, then come out of order, and no rescue need be restored.
-            if (scenario, *plant) == (Scenario::Hostile, Planted::NoRestoration) {
-                plan.costs.bits_per_s *= 10;
-            }
-            let summary = ferro_sim::run(&plan, |_| ());
+            let summary = sim(&arguments);
             let is_caught = !summary.passed() && shows(*plant, &summary);
             assert!(is_caught, "not caught: ferro sim {arguments}\n{summary}");
         });
