@@ -13,13 +13,14 @@ const CARRIERS: [Kind; 2] = [Kind::CarrierDrops, Kind::CarrierLies];
 
 const JUNK: [Kind; 2] = [Kind::CarrierJunk, Kind::LaneFlood];
 
-const CROWDS: [Kind; 6] = [
+const CROWDS: [Kind; 7] = [
     Kind::DoorSignatures,
     Kind::DoorQuotes,
     Kind::TwinSignatures,
     Kind::FlightJam,
     Kind::PushClog,
     Kind::Identities,
+    Kind::CarrierJunk,
 ];
 
 /// Each orphan flooder has eight links, and there is one for every this many nodes.
@@ -59,11 +60,11 @@ pub enum Scenario {
     Everything,
     /// The other attackers: garbage, forgeries, collisions, slow readers and the rest
     Mischief,
-    /// Bumps, orphans, withholders, pins, and each attack of `bench --hostile` that needs no socket and is not in `junk`
+    /// Bumps, orphans, withholders, pins, and each attack of `bench --hostile` that needs no socket, but `lane-flood`
     Hostile,
     /// Bump loops and crowds spend carriers' credit and fill a builder's lane, and carriers drop and lie
     Junk,
-    /// Both of those at once
+    /// `hostile` with `lane-flood`, which together send a builder twice what its network takes
     HostileJunk,
     /// Junk that only the relays hold crosses every link, and then fills their pools
     SplitPools,
@@ -109,7 +110,7 @@ impl Scenario {
             Self::Everything => storms.chain([Kind::Withhold]).collect(),
             Self::Hostile => storms.chain(CROWDS).chain(carriers(nodes / 8)).collect(),
             Self::Junk => BUMPERS.into_iter().chain(JUNK).chain(carriers(nodes / 8)).collect(),
-            Self::HostileJunk => [Self::Hostile.attackers(nodes), JUNK.to_vec()].concat(),
+            Self::HostileJunk => [Self::Hostile.attackers(nodes), vec![Kind::LaneFlood]].concat(),
             Self::Spies => vec![Kind::Spy; nodes / 4],
             Self::SplitPools => vec![Kind::SplitRelay, Kind::SplitFlush],
             Self::Mischief => {
