@@ -207,7 +207,7 @@ impl Network {
         (first, (self.nodes - first).div_ceil(WALLET_NODES))
     }
 
-    fn kind_of(&self, index: usize) -> Option<Kind> {
+    pub(crate) fn kind_of(&self, index: usize) -> Option<Kind> {
         self.attackers.get(index.checked_sub(self.nodes)?).copied()
     }
 

@@ -48,7 +48,9 @@ impl Script for FullPools {
         stage.figures.insert("emptiest_pool_percent", percent as f64);
         if percent < FULL_PERCENT {
             let builder = emptiest(stage, builders);
-            let fault = format!("a pool was only {percent}% full, and a builder's {builder}%");
+            let node = describe_emptiest(stage).unwrap_or_default();
+            let fault =
+                format!("a pool was only {percent}% full, and a builder's {builder}%: {node}");
             stage.violations.push(fault);
         }
         stage.are_pools_full = true;
@@ -90,6 +92,19 @@ fn has_drained(Stage { network, .. }: &Stage) -> bool {
 fn emptiest(stage: &Stage, nodes: Range<usize>) -> u64 {
     let pools = nodes.filter_map(|index| stage.network.world.host(index).node()).map(Node::pool);
     pools.map(|pool| 100 * pool.totals().vbytes / pool.limits().max_vbytes).min().unwrap_or(0)
+}
+
+/// Whether the node with the emptiest pool is ready, and what its peers are.
+fn describe_emptiest(stage: &Stage) -> Option<String> {
+    let network = &stage.network;
+    let index = (0..network.nodes).min_by_key(|index| emptiest(stage, *index..index + 1))?;
+    let host = network.world.host(index);
+    let attackers = Vec::from_iter(host.dialled().filter_map(|peer| network.kind_of(peer)));
+    let (node, dialled) = (host.node()?, host.dialled().count());
+    let (links, state) = (node.peers().iter().count(), if node.is_ready() { "" } else { "not " });
+    Some(format!(
+        "node {index} is {state}ready with {links} links, and its {dialled} outbound peers include {attackers:?}"
+    ))
 }
 
 /// What its own node acknowledged, still pools, and ranks over every floor must be at the builders.
