@@ -18,8 +18,8 @@ use super::judge::{Judge, NAME_OPS, Offer};
 use super::mesh::Mesh;
 use super::signer::{Address, Signer};
 use super::watches::{Watch, Watches};
-use crate::contents::{MAX_REQUEST_BYTES, question_about, request_bytes};
 use crate::carrier::{REQUEST_OPS, blameless, is_pooled, origin_of, paid_bytes, priority_of};
+use crate::contents::{MAX_REQUEST_BYTES, question_about, request_bytes};
 use crate::context::Context;
 use crate::neighbours::Neighbours;
 

@@ -52,6 +52,18 @@ trait Text {
     fn number(&mut self, number: u64);
 }
 
+/// Runs `first` on a new thread. If the system refuses one, it runs after `second`.
+fn side_by_side<A: Send, B>(
+    thread: std::thread::Builder,
+    first: impl Fn() -> A + Sync,
+    second: impl FnOnce() -> B,
+) -> (A, B) {
+    std::thread::scope(|scope| {
+        let (started, second) = (thread.spawn_scoped(scope, &first), second());
+        (started.map_or_else(|_| first(), |it| it.join().expect("hashing cannot fail")), second)
+    })
+}
+
 /// Writes a template to `out`, but for its transactions, which are returned.
 pub fn write(
     chosen: ferro_pool::Template,
@@ -60,11 +72,11 @@ pub fn write(
     unix_s: u64,
     out: &mut Vec<u8>,
 ) -> Result<Insert, RpcError> {
-    let (head, (parents, piece_bytes)) = std::thread::scope(|scope| {
-        let head = scope.spawn(|| head(&chosen, tip, block_vbytes, unix_s));
-        let survey = survey(&chosen);
-        (head.join().expect("hashing cannot fail"), survey)
-    });
+    let (head, (parents, piece_bytes)) = side_by_side(
+        std::thread::Builder::new(),
+        || head(&chosen, tip, block_vbytes, unix_s),
+        || survey(&chosen),
+    );
     serde_json::to_writer(&mut *out, &head?).expect("it is plain data");
     // The list takes the place of the closing brace.
     out.pop();
@@ -235,5 +247,11 @@ mod tests {
             out.splice(insert.at..insert.at, text);
             assert_eq!(serde_json::from_slice::<Value>(&out).unwrap()["transactions"], expected);
         }
+    }
+
+    #[test]
+    fn a_template_is_written_although_no_thread_can_be_had() {
+        let impossible = std::thread::Builder::new().stack_size(1 << 60);
+        assert_eq!(super::side_by_side(impossible, || 1, || 2), (1, 2));
     }
 }
