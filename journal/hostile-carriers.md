@@ -26,7 +26,7 @@ because a builder's network card was full. With one allowance for all of a carri
 100 Mbit/s, the slowest took 0.9 s. That is [a known limit](bugs/flood-fills-a-builder-s-downlink.md). The crowds were first put into `hostile`, which then failed. That run is now `hostile-junk`, an expected failure of `tools/storms`.
 
 Carriers make that limit worse. In its own test, with cards of 25 Mbit/s, 75 of 619 packages are late if bump loops and the clog only push, and 368 if they ask to be carried.
-Before the scheduler, the second run also lost its contested rescues to their pins.
+Before the scheduler, the second run also lost its contested rescues to their pins. [Most of that is now fixed](bugs/honest-nodes-swell-a-flood.md).
 
 Forged, replayed and falsely signed receipts and spoiled copies made nothing late.
 

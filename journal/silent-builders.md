@@ -76,6 +76,9 @@ So the first seven changes had not ended the overload. Counting messages by kind
 
 By reasoning, 8 can cost a rescue four seconds if a lagging link is then cut. Those builds audited pools a fortieth as often, to save time, and lacked two later changes to delivery.
 
-## What is left
+## At 12,000 nodes
 
-[A squeezed builder still recovers slowly](bugs/squeezed-builder-recovers-slowly.md). **Recovery at 12,000 nodes has not been shown.** That run took 45 minutes of CPU to reach the start of the squeeze, and we stopped it. It needs an estimated two hours of CPU.
+`ferro sim squeeze --nodes 12000 --seconds 10 --tx-per-s 10` passed at 063c7cb4, in 110 minutes of CPU and 11 GiB. None of 224 packages was late, the slowest took 0.21 s, and no builder ended with a queue.
+A squeezed builder dropped 80,097 packets. It was then offered 11,888 a second, against 7,032 before.
+
+[Three later changes](bugs/squeezed-builder-recovers-slowly.md) cured a small network's slow recovery. The large run was not repeated with them.

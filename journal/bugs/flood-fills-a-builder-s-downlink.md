@@ -15,7 +15,7 @@ Strangers who send a builder large packages as fast as its connection carries th
 
 ## Cause
 
-The attackers' inbound bytes fill one builder's downlink. What the nodes serve and relay is not what makes packages late.
+The attackers' inbound bytes fill one builder's downlink.
 
 `ferro sim hostile --nodes 16 --builders 3 --tx-per-s 300 --seconds 30 --block-interval 60`, seed 1, at `6e5f521`. A temporary patch counted the bytes at each network card, and made chosen cards ten times as fast as `Costs::bits_per_s`.
 
@@ -49,6 +49,8 @@ A builder charged couriers without credit far more for each byte of a vain offer
 | 64 more | 212 | 19.3 |
 
 It was not kept, since it would also pause an honest wallet whose large package is pinned. A charge comes only once the bytes have crossed the wire, and a paused link can still send its next offer.
+
+A later fix does [pace what honest nodes ask for and pass on](honest-nodes-swell-a-flood.md), only during a flood and only on busy links. What is left is sent unasked: the first volley of `door-signatures` alone is 100 MB, which is 8 s at 100 Mbit/s.
 
 ## Why no fix is possible
 
