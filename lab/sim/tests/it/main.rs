@@ -8,7 +8,7 @@ use ferro_attack::{Aim, Kind};
 use ferro_sim::{Plan, Scenario, Summary};
 use rayon::prelude::*;
 
-/// The crowds that only `junk` has.
+/// The crowds of `junk`.
 const JUNK: [Kind; 2] = [Kind::CarrierJunk, Kind::LaneFlood];
 
 #[derive(Parser)]
@@ -38,10 +38,10 @@ fn assert_passes(arguments: &str) -> Summary {
 
 #[test]
 fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
-    use Scenario::{HostileJunk, Islands, Junk, SharedIsland, SplitPools, Squeeze};
+    use Scenario::{HostileJunk, Islands, Junk, SharedIsland, SplitPools};
     let scenarios = Scenario::value_variants().iter().filter(|scenario| !scenario.has_faults());
     // These take minutes, and are left to `tools/storms`.
-    let scenarios = scenarios.filter(|scenario| !matches!(scenario, Junk | HostileJunk | Squeeze));
+    let scenarios = scenarios.filter(|scenario| !matches!(scenario, Junk | HostileJunk));
     let runs: Vec<_> =
         scenarios.flat_map(|scenario| [(*scenario, "on"), (*scenario, "off")]).collect();
     // Nothing leaves an island without a courier. `planted` checks that those runs fail.
