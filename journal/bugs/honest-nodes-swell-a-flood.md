@@ -27,15 +27,15 @@ Beyond both, a stranger's unpaid request is answered but not passed on, and a co
 | Run, seed 1 | Late before | Late after |
 |---|--:|--:|
 | `hostile` at 24 nodes, as it was | 0 | 0, and the slowest took 4.3 s |
-| With `carrier-junk` | not run | 0 of 524, and 7.0 s |
+| With `carrier-junk` | not run | 0 of 524, and 5.9 s |
 | With `lane-flood` too | 254 of 524 | 218 |
 | With `lane-flood` alone, and attackers who ask for no carrying | not run | 41 |
 | The limit's test, at 17 Mbit/s and without `carrier-junk` | 193 of 619 | 104 |
 | The same, with attackers who ask for no carrying | not run | 5 |
 
-Only the 104 has the whole fix. The other runs bounded questions, and not yet a bump loop's versions.
+Only the second row and the 104 have the whole fix. The other runs bounded questions, and not yet a bump loop's versions.
 
-So `carrier-junk` is part of `hostile` again. `lane-flood` cannot be: the attackers then send that builder 24 MB/s or more themselves.
+So `carrier-junk` is part of `hostile` again, and so of the limit's test, which now has 255 late. `lane-flood` cannot be: the attackers then send that builder 24 MB/s or more themselves.
 
 **Carrying still adds to a flood that fills the line.** In the limit's test the other nodes now bring the builder about 0.1 MB/s, beside the attackers' 3.5, after a first burst of about 1.5 MB.
 That lengthens its queue by over a second, just where it nears ten, which is why the count differs so much. At first we bounded only the questions, and that test still had 166 late.

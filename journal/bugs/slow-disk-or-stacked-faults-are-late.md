@@ -9,11 +9,11 @@
 
 ## Known issue
 
-After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 22 s to reach the other side's builders. Leave a margin before a deadline.
+After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline.
 
 ## Conditions
 
-When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 22 s was simulated. What the other side has confirmed crosses in the order of its blocks unless a courier brings it, so a high fee may not help a payment. Nothing is lost, so leave a margin before a deadline.
+When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 26 s was simulated. What the other side has confirmed crosses in the order of its blocks unless a courier brings it, so a high fee may not help a payment. Nothing is lost, so leave a margin before a deadline.
 
 ## Cause
 
@@ -47,6 +47,19 @@ The test now has 3,845 of 18,397 late, and the last takes 22.3 s. At 5c6418f6 th
 - **The relays take the room.** In the first 12 s that builder got 1.7 MB of blocks, and the relay on its side 6.9 MB. Gossip delivered more than all blocks did: 21.7 MB against 18.5.
 - **So we made relays yield more.** A relay gets 640 KiB a second while a builder fetches, which is all of a link in this thinned test. With 32 KiB, 4,052 were late and the last took 20.2 s. With 8 KiB it was 3,804 and 18.7 s. That is no cure, and was not kept.
 
+## Each transaction by one way
+
+With [the cures for a squeeze](squeezed-builder-recovers-slowly.md) the test has more late packages than above. We did not find out whether they or other changes did that. Then we tried to spare the links gossip's copies, once each.
+
+| Change | Late, of 18,400 | The last, s |
+|---|--:|--:|
+| None | 4,765 | 26.1 |
+| Fetch nothing from a pool sync while a rival branch is on its way | 2,719 | 22.0 |
+| Never ask a second peer for what one is being asked for | 3,089 | 19.2 |
+| Both | 2,442 | 19.7 |
+
+Half are then still late, and either change would let a withholder delay a rescue. They were not kept.
+
 ## Left to try
 
-Have each node give a builder its bytes before any relay's, in gossip as well as in blocks, and bring it each transaction by one way only. That could move the bound toward the two minutes at which the links are full, but not remove it.
+Have each node give a builder its bytes before any relay's, in gossip as well as in blocks. That could move the bound toward the two minutes at which the links are full, but not remove it.

@@ -85,7 +85,7 @@ fn what_faults_have_piled_up_is_delivered_in_time() {
 }
 
 /// Hostile couriers fill one builder's downlink, which has a sixth of the usual bandwidth.
-/// A third of the packages are late.
+/// Two in five packages are late.
 #[test]
 #[should_panic(expected = "known bug flood-fills-a-builder-s-downlink")]
 fn packages_reach_a_builder_in_time_while_couriers_flood_its_downlink() {
