@@ -2,7 +2,7 @@
 
 - **State:** fixed
 - **Rank:** 3
-- **Kind:** crash
+- **Kind:** crash or hang
 - **Found by:** the independent test of overload
 - **Cases:** none
 - **Tests:** `a_template_is_written_although_no_thread_can_be_had`
