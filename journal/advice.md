@@ -21,3 +21,5 @@ A builder can lie about this, as it can about a quote. The limits on one builder
 ## The property
 
 [The property of ladders that meet](../crates/node/tests/it/ladders/crowds/mod.rs) let any rival excuse any ladder's climb. It now looks at every pool after each turn, and works out by the specification what stands in each ladder's way there.
+
+Seeds 0 to 4,999 pass, on lone nodes and groups. Without the advice, seed 3027 fails. Seeds 21 and 1127 failed at first by the fault of the property, which missed a rival that a node pools and outbids within one turn.
