@@ -4,10 +4,11 @@ import contextlib
 import shutil
 import sys
 import tempfile
+from collections.abc import Iterator
 
 
 @contextlib.contextmanager
-def directory():
+def directory() -> Iterator[str]:
     path, has_failed = tempfile.mkdtemp(prefix="ferro-"), False
     try:
         yield path
