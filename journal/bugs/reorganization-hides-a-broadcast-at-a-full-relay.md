@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the independent test of full relays
 - **Cases:** `history_keeps_its_broadcasts_while_a_large_block_is_undone`
-- **Tests:** none
+- **Tests:** `an_index_is_told_to_wait_until_the_records_of_an_undone_block_are_shown`
 
 ## How it showed
 

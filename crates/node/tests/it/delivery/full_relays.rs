@@ -127,3 +127,20 @@ fn a_child_that_a_sibling_pays_for_is_shown_with_all_its_parents() {
     submit_at(&mut rig, FULL, &[&other, &merger], true);
     assert_eq!(shown(&rig, FULL, &[parent, payer, other, merger]).len(), 4);
 }
+
+#[test]
+fn an_index_is_told_to_wait_until_the_records_of_an_undone_block_are_shown() {
+    let (mut rig, txs) =
+        (quite_full_relay(), Vec::from_iter((0..500).map(|it| payment(it, 1_000))));
+    txs.iter().for_each(|tx| send_raw(&mut rig, FULL, tx));
+    run_ms(&mut rig, 5_000);
+    make_block(&mut rig, &Vec::from_iter(&txs));
+    run_ms(&mut rig, 5_000);
+    let block = rig.node(FULL).chain().hash_at(1).unwrap();
+    rig.call(FULL, Call::Block(BlockCall::Invalidate(block)));
+    let end = rig.now + Duration::from_secs(5);
+    while rig.node(FULL).chain().tip().height > 0 || !rig.node(FULL).is_pool_log_settled() {
+        rig.turn(end).expect("it settles");
+    }
+    assert_eq!(shown(&rig, FULL, &txs).len(), txs.len());
+}
