@@ -27,7 +27,7 @@ use crate::main_loop::{Exit, MainLoop, clock_at};
 use crate::pace::Pace;
 use crate::restart::restart_at_lost_blocks;
 use crate::rpc::{EventLog, NodeIdentity, Server};
-use crate::storage::{Storage, Witness};
+use crate::storage::{HeightNote, Storage, Witness};
 use crate::workers::{Workers, verifying_threads};
 use crate::{NodeHandle, logs};
 
@@ -70,11 +70,13 @@ fn serve(
     let has_limit =
         config.node.chain.keep_blocks.is_some() || config.node.chain.keep_bytes.is_some();
     let witness = Witness::beside(&config.node.key_file, config.network.network().id);
-    let had_records = config.node.group.members.is_empty().then_some(witness.records);
+    let mut had_records = Some(witness.records);
+    had_records.take_if(|_| !config.node.group.members.is_empty()).inspect(|fact| fact.forget());
     let may_prune = has_limit && !config.is_builder();
     let (mut storage, mut disk) =
         Storage::open(&config.node.datadir, had_records, may_prune, handle.clone())?;
-    disk.is_new_network |= config.is_new_network && !witness.blocks.is_noted();
+    disk.is_new_network |= config.is_new_network && witness.blocks.bytes().is_none();
+    disk.has_had_peers |= HeightNote::height_in(&witness.blocks) > 0;
     let (group_log, log) = GroupLog::open(&config.node.datadir)?;
     disk.log = log;
     if config.node.group.members.is_empty() {

@@ -21,8 +21,8 @@ use rustix::process::geteuid;
 use self::format::Format;
 pub(crate) use self::identity::Identity;
 pub use self::runs::Reach;
-pub(crate) use self::witness::Witness;
-use self::witness::{Fact, HeightNote};
+use self::witness::Fact;
+pub(crate) use self::witness::{HeightNote, Witness};
 use crate::handle::Request;
 use crate::{NodeHandle, StartError};
 
@@ -138,7 +138,7 @@ impl Storage {
         is_new_network: bool,
         node: &mut Node,
     ) {
-        if is_new_network && had_blocks.is_noted() {
+        if is_new_network && had_blocks.bytes().is_some() {
             tracing::warn!("--new-network is ignored, since this builder has had blocks");
         } else if is_new_network && let Err(error) = self.dir.remember(NEW_NETWORK_FILE, &[]) {
             tracing::warn!(%error, "cannot note that the network is new");
@@ -151,7 +151,10 @@ impl Storage {
         if let Some(note) = &self.height_note {
             // Until the start has ended, a lower tip may be that of an old disk.
             let least = if node.has_started() { 0 } else { note.height() };
-            note.set(node.chain().tree()[node.chain().best_block()].height().max(least));
+            let chain = node.chain();
+            let is_shared =
+                || chain.is_settled() && chain.is_saved() && node.peers().iter().next().is_some();
+            note.follow(chain.tree()[chain.best_block()].height().max(least), is_shared);
         }
     }
 

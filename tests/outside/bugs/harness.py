@@ -151,6 +151,12 @@ class Node:
         self.kill()
         shutil.rmtree(self.data, ignore_errors=True)
 
+    def replace_disk(self):
+        """Only its key is left, so it is a new node."""
+        self.wipe()
+        for witness in self.dir.glob("node.key.*"):
+            witness.unlink()
+
     def back_up(self):
         """Stops the node, and keeps a copy of its disk."""
         self.stop()

@@ -29,7 +29,7 @@ class Trial:
     def __init__(self, node):
         self.node, self.disk = node, None
         self.changes = all_changes(node.start().reaches(0))
-        node.wipe()
+        node.replace_disk()
         node.again().is_declared_ready().mine()
         node.accept(BYSTANDER)
         # Where each stretch of the saved log ends, and whose it is.
@@ -143,7 +143,7 @@ def fail_in_turn(trial, changes, fault):
             replies[position] = made[:], f"after {change} met the fault {fault}", refused + changes[number + 1:]
     trial.node.kill()
     for position, write in disk.after_power_cuts(replies, random.Random(0)):
-        trial.node.wipe(), write(trial.node.data, 0), trial.start()
+        trial.node.replace_disk(), write(trial.node.data, 0), trial.start()
         trial.check(*replies[position])
     shutil.rmtree(disk.side)
     return hits
@@ -262,7 +262,7 @@ def every_change_outlasts_a_power_cut_at_any_point():
         trial.check(changes, "the control"), trial.node.stop()
         positions = chance.choices([entry[0] for entry in disk.entries()], k=cuts)
         for position, write in disk.after_power_cuts(positions, chance):
-            trial.node.wipe(), write(trial.node.data, chance.choice([0, 0.5, 0.5, 0.9])), trial.start()
+            trial.node.replace_disk(), write(trial.node.data, chance.choice([0, 0.5, 0.5, 0.9])), trial.start()
             trial.check([MARK] + [it for it, _, end in spans if end <= position], f"seed {seed}, position {position}",
                         [it for it, began, _ in spans if position <= began])
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """What a node must still know once its data directory, or the chain in it, has been emptied or put back."""
+import json
 import shutil
 import time
 
@@ -61,6 +62,62 @@ def ruling_outlasts_an_emptied_chain():
         shutil.rmtree(relay.data / "chain")
         relay.again().first_answer(20), time.sleep(1)
         promise(relay.height() == 2, f"it is at {relay.height()}, and block 3 was ruled out")
+
+
+def first_height(copied_at):
+    """The copy is from before its first peer. With no `copied_at` the directory is emptied."""
+    with Net(1, 1) as (builder, relay):
+        builder.start().reaches(0)
+        if copied_at:
+            builder.mine(copied_at)
+        builder.back_up()
+        spend_and_mine(builder.again().reaches(copied_at or 0), 30 - (copied_at or 0))
+        relay.start(addnode=[builder]).reaches(30), time.sleep(0.5)
+        relay.pause(), builder.wipe() if copied_at is None else builder.roll_back(), later(3, relay.resume)
+        return builder.again().first_answer(30)[0]
+
+
+@case
+def copy_from_before_the_first_block_begins_no_second_chain():
+    need(first_height(None) == 30, "the control, with an empty directory, did not wait")
+    promise((height := first_height(0)) == 30, f"without --new-network it answered {height}, and has had 30")
+
+
+@case
+def copy_from_before_the_first_peer_waits():
+    promise((height := first_height(3)) == 30, f"it answered {height}, and has had 30")
+
+
+@case
+def new_relay_does_not_vouch_for_a_directory_that_is_known_to_be_old():
+    """The control is `sole_builder_on_an_old_disk_waits_for_a_relay`."""
+    with Net(1, 2) as (builder, relay, newcomer):
+        builder.start().reaches(0).mine(3), relay.start(addnode=[builder]).reaches(3)
+        wait((builder.data / "contacts").exists, "it to note that it has had a peer", 40)
+        builder.back_up(), spend_and_mine(builder.again().reaches(3), 27), relay.reaches(30)
+        relay.pause(), builder.roll_back(), later(14, relay.resume)
+        builder.again(), newcomer.start(addnode=[builder])
+        height, seconds = builder.first_answer(45)
+        promise(height == 30, f"it answered {height} after {seconds:.1f} s, and has had 30")
+
+
+@case
+def founder_leaves_its_group_as_any_member_does():
+    with Net(1, 3) as (builder, *members):
+        builder.start().reaches(0).mine(1)
+        founder, other, _ = members
+        founder.start(addnode=[builder]).reaches(1).accept(Tx([coin(0)], 1_000))
+        founder.stop()
+        listed = json.dumps([f"{it.id}@127.0.0.1:{it.port}" for it in members])
+        [it.start(addnode=[builder], settings=f"[group]\nmembers = {listed}\n") for it in members]
+        wait(lambda: all(it.height() == 1 and it.health()[0] == 200 for it in members), "the group", 30)
+        file = builder.dir / "backup"
+        need(founder.command("packages", "backup", file).returncode == 0, "no backup")
+        [it.wipe() for it in members]
+        for node, check in (other, need), (founder, promise):
+            node.start(addnode=[builder]).reaches(1)
+            need(node.command("packages", "restore", file).returncode == 0, "the restore failed")
+            check(happens(lambda node=node: node.health()[0] == 200, 5), f"after the group's whole backup: {node.health()}")
 
 
 if __name__ == "__main__":

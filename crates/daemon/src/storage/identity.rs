@@ -50,8 +50,8 @@ impl Identity {
         let state = match dir.try_recall(FILE)?.and_then(|bytes| Facts::decode(&bytes).ok()) {
             Some(facts) => State { facts, note: dir.open_note(FILE).ok() },
             None => {
-                let witnessed = had_records.as_ref().filter(|fact| fact.is_noted());
-                let former_id = || witnessed?.bytes().ok()?.try_into().ok().map(StoreId);
+                let witnessed = had_records.as_ref().and_then(Fact::bytes);
+                let former_id = || witnessed.clone()?.try_into().ok().map(StoreId);
                 let id = recall_id(&dir).or_else(former_id).map_or_else(draw_id, Ok)?;
                 let exists = |name| dir.path().join(name).try_exists().unwrap_or(true);
                 let damage = (exists(FILE) || exists(ID_FILE)).then_some(Loss::Damaged);
@@ -66,7 +66,7 @@ impl Identity {
     /// From now on, to lose the whole directory is to lose records. Call it before one is acknowledged.
     pub fn note_records(&self) {
         if let Some(fact) = &self.had_records {
-            fact.note(&self.id().0);
+            fact.note(|| self.id().0);
         }
     }
 

@@ -138,14 +138,12 @@ impl Readiness {
     pub(super) fn awaits_diallers(&self, cx: &Context<'_>) -> bool {
         let is_alone = || cx.is_builder && cx.peers.required_peers().is_empty();
         let wait = || if self.is_tip_recent(cx) { SHORT_GRACE } else { REDIAL };
-        // Where blocks come only on request, it signs none by itself, so it waits for good only if it knows of more.
+        // Where blocks come only on request it signs none by itself, so mere silence holds it back only for a time.
         let is_patient =
-            || cx.chain.params().block_interval_s > 0 || cx.best_height() < self.former_height;
-        self.has_had_peers
-            && !self.has_started()
-            && is_alone()
-            && cx.clock.now < self.dialled_at + wait()
-            && (cx.clock.now < self.began_at + REDIAL || is_patient())
+            || cx.chain.params().block_interval_s > 0 || cx.clock.now < self.began_at + REDIAL;
+        let may_be_old =
+            || self.has_had_peers && cx.clock.now < self.dialled_at + wait() && is_patient();
+        !self.has_started() && is_alone() && (cx.best_height() < self.former_height || may_be_old())
     }
 
     fn is_tip_recent(&self, cx: &Context<'_>) -> bool {

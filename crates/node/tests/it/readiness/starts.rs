@@ -286,6 +286,10 @@ fn silence_ends_no_start_of_a_sole_builder_that_signs_by_the_clock_or_has_had_mo
         rig.node_mut(0).set_former_height(former_height);
         assert_eq!(rig.first_answer(0, 120), None);
         rig.start(1);
-        assert!(rig.first_answer(0, 15).is_some());
+        assert_eq!(
+            rig.first_answer(0, 15).is_some(),
+            former_height == 5,
+            "its relay has five blocks"
+        );
     }
 }
