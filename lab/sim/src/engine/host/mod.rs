@@ -123,6 +123,11 @@ impl Host {
         self.started_at
     }
 
+    /// Rises whenever its process ends.
+    pub fn life(&self) -> u32 {
+        self.life
+    }
+
     /// The honest node that runs here, if one does.
     pub fn node(&self) -> Option<&Node> {
         match &self.process {

@@ -299,7 +299,11 @@ impl Group {
                 return;
             }
         }
-        stage.violations.push("a member has kept a record that blocks have buried".into());
+        // A distant member cannot keep up with blocks that come so fast.
+        stage.wait_until(PATIENCE, has_ended);
+        if !has_ended(stage) {
+            stage.violations.push("a member has kept a record that blocks have buried".into());
+        }
     }
 }
 

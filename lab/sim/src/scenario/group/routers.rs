@@ -62,8 +62,8 @@ struct Job {
 struct Try {
     job: u64,
     is_parked: bool,
-    /// The member, and when the run began that was called.
-    callee: (usize, Moment),
+    /// The member, and which of its runs was called.
+    callee: (usize, u32),
 }
 
 impl Job {
@@ -84,8 +84,7 @@ impl Routers {
     /// Whether the members have answered every request, even those that the routers have given up on.
     pub(super) fn are_members_done(&self, stage: &Stage) -> bool {
         let mut callees = self.tries.values().map(|attempt| attempt.callee);
-        callees
-            .all(|(member, started_at)| stage.network.world.host(member).started_at() > started_at)
+        callees.all(|(member, life)| stage.network.world.host(member).life() > life)
     }
 
     /// The calls on a channel that have had no answer yet.
@@ -197,7 +196,7 @@ impl Routers {
                 );
             }
             due.into_iter().for_each(|(member, is_parked)| {
-                let callee = (member, stage.network.world.host(member).started_at());
+                let callee = (member, stage.network.world.host(member).life());
                 self.send(stage, member, Try { job: number, is_parked, callee })
             });
         }
@@ -271,7 +270,11 @@ impl Routers {
                 verdict: Err(refusal), ..
             }))) => {
                 if !attempt.is_parked {
-                    job.refusal = Some(Answer::Refused(refusal.reason.as_str().into()));
+                    // The judge knows only wallets' rivals. A reorganization can pool the channel's conflict.
+                    let is_beaten =
+                        channel.trigger().is_some_and(|tx| refusal.conflicts == [tx.txid()]);
+                    let reason = if is_beaten { "conflict" } else { refusal.reason.as_str() };
+                    job.refusal = Some(Answer::Refused(reason.into()));
                 }
                 return;
             }
