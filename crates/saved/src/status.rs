@@ -152,7 +152,7 @@ pub(super) fn status(
             (Some(missing), _) => reconciler.tell_of_missing(slot, &record, missing),
             (_, Some(refusal)) => reconciler.tell_of_refusal(slot, &record, refusal.clone()),
             _ if state == State::Waiting => reconciler.tell_of_delay(slot, &record),
-            _ => {}
+            _ => reconciler.tell_of_return(slot, &record),
         }
     }
     let status = PackageStatus {

@@ -144,6 +144,14 @@ impl Reconciler {
         }
     }
 
+    /// Tells that a record is pooled again, if that has come before its placing.
+    pub(crate) fn tell_of_return(&mut self, slot: RecordSlot, record: &Record) {
+        if self.records.catalog[slot].told != Told::Nothing {
+            self.records.catalog.update(slot, |entry| entry.told = Told::Nothing);
+            self.emit(slot, record, EventKind::Restored);
+        }
+    }
+
     pub(crate) fn emit(&mut self, slot: RecordSlot, record: &Record, kind: EventKind) {
         // A wallet would take the end of a stranger's copy of its package for the end of its own.
         let entry = &self.records.catalog[slot];
