@@ -78,8 +78,7 @@ pub(super) const METHODS: &[Method] = &[
                  left out if a confirmed spender's size times its inputs exceeds 256 KiB. If \
                  `spendingtxid` is null, `unknown` says why:\n\n\
                  - `searching`: the output is spent, and a later listing will name the spender.\n\
-                 - `pruned`: it is spent, in a block that is pruned, unreadable or over 4,320 \
-                 deep.\n\
+                 - `pruned`: it is spent, in a block that is pruned or unreadable.\n\
                  - `forgotten`: it was either spent before the node's starting snapshot, or does \
                  not exist yet.",
         plan: listspends,

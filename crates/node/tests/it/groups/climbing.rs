@@ -198,3 +198,15 @@ fn two_parked_ladders_of_one_batch_end_as_on_a_lone_node() {
         assert_eq!(group.state(leader, &ladders[0][0]), Some(PackageState::Waiting));
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug leaderless-group-waits-at-its-deadline")]
+fn a_sole_survivor_shows_the_top_rung_as_soon_as_the_deadline_calls_for_it() {
+    let (mut group, rungs) = (Group::new(31), rungs_on(&Utxo::genesis(1)));
+    group.call_leader(ladder(&rungs, 4));
+    group.run_ms(1_000);
+    group.roles()[..2].iter().for_each(|host| group.rig.kill(*host, 0));
+    group.run_ms(5_000);
+    group.mine(Vec::new());
+    assert_eq!(group.shown(&rungs), Some(7), "known bug leaderless-group-waits-at-its-deadline");
+}

@@ -107,3 +107,24 @@ fn a_member_that_starts_alone_sends_a_parked_call_at_once_and_then_meets_its_dea
     group.run_ms(1_500);
     assert_eq!(group.shown(&old), Some(old.len() - 1));
 }
+
+#[test]
+fn a_follower_that_is_paused_or_dead_delays_no_call() {
+    let mut group = Group::new(32);
+    let (follower, mut coins) = (group.roles()[2], 0..);
+    let mut slowest = |group: &mut Group| {
+        let wait = |coin| {
+            let sent_at = group.rig.now;
+            assert!(group.submit(&spend(Utxo::genesis(coin), 1_000)));
+            group.rig.now - sent_at
+        };
+        coins.by_ref().take(80).map(wait).max()
+    };
+    let usual = slowest(&mut group);
+    for is_paused in [true, false] {
+        group.rig.hosts[follower].is_paused = is_paused;
+        assert!(slowest(&mut group) <= usual, "{is_paused}");
+    }
+    group.rig.kill(follower, 0);
+    assert!(slowest(&mut group) <= usual);
+}

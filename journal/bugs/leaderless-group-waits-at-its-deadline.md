@@ -1,0 +1,22 @@
+# leaderless-group-waits-at-its-deadline
+
+- **State:** open
+- **Rank:** 3
+- **Kind:** broken promise
+- **Found by:** the promise check
+- **Cases:** none
+- **Tests:** `a_sole_survivor_shows_the_top_rung_as_soon_as_the_deadline_calls_for_it`
+
+## Known issue
+
+A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start.
+
+## How it showed
+
+In `group` 92009, all three members gave a status on that block with rung 2 of 4. The top rung came half a second after the block, and no deadline was missed. That is new since 5c6418f6.
+
+## Cause
+
+A block may be the first sign that an outage is over. So a member that has lost its group first listens for the others, which may have ended the ladder.
+
+The wait was left in. Without it, [a returning member pays the top rung of an ended ladder](returning-member-pays-an-ended-ladder.md), and that loses money. A member that already hears all the others could skip it. That has not been tried.
