@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** lost data
 - **Found by:** the independent test of backups
-- **Cases:** `member_that_ran_alone_keeps_what_it_acknowledged`, `regrouping_revives_nothing`, `member_that_ran_alone_revives_nothing`
-- **Tests:** `member_that_ran_alone_keeps_what_it_acknowledged`, `regrouping_revives_nothing`, `member_that_ran_alone_revives_nothing`
+- **Cases:** `member_that_ran_alone_keeps_what_it_acknowledged`, `regrouping_revives_nothing`, `member_that_ran_alone_revives_nothing`, `leaving_and_forming_a_group_revives_nothing`
+- **Tests:** `member_that_ran_alone_keeps_what_it_acknowledged`, `regrouping_revives_nothing`, `member_that_ran_alone_revives_nothing`, `leaving_and_forming_a_group_revives_nothing`
 
 ## How it showed
 
