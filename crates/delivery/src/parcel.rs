@@ -74,7 +74,7 @@ pub enum Majority {
     /// Too few have answered, or they disagree.
     #[default]
     Unknown,
-    /// They hold it.
+    /// They hold it, or most of those that have answered do.
     Holds,
     /// They refuse it.
     Refuses,
@@ -149,9 +149,11 @@ impl Parcel {
 impl Answers {
     pub fn majority(&self, builders: BuilderSet) -> Majority {
         let are_most = |some: BuilderSet| 2 * some.count_ones() > builders.count_ones();
-        if are_most(self.holding) {
+        let refusing = self.refusals.by(|_| true);
+        // Half of the builders may be down for good.
+        if self.holding.count_ones() > refusing.count_ones() {
             Majority::Holds
-        } else if are_most(self.refusals.by(|_| true)) {
+        } else if are_most(refusing) {
             Majority::Refuses
         } else {
             Majority::Unknown
