@@ -109,7 +109,14 @@ impl<'a> Ladders<'a> {
         let seen = self.heights.get(&ladder.node).into_iter().flatten();
         let seen = seen.filter(|(at_us, _)| (lookup.sent_us..=lookup.answered_us).contains(at_us));
         let peak = seen.map(|(_, height)| *height).fold(now.height.max(*height), u32::max);
-        if peak >= ladder.deadline.saturating_sub(2) {
+        // A deadline goes by the builders' height, which a node hears before it has their block.
+        let is_next_due = |block: &Block| {
+            block.height == peak + 1
+                && block.height + 2 >= ladder.deadline
+                && block.dated_us.is_some_and(|dated_us| dated_us <= lookup.answered_us)
+        };
+        if peak + 2 >= ladder.deadline || chain.blocks().iter().any(|(block, _)| is_next_due(block))
+        {
             // It had to go to the top then, and `rungs` holds it there.
             return report.skip(Check::Thrift);
         }
