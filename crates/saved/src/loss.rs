@@ -51,6 +51,11 @@ impl Saved {
         LostRecords(lost)
     }
 
+    /// Whether a failed read has cost an event since this was last asked.
+    pub fn take_untold(&mut self) -> bool {
+        std::mem::take(&mut self.reconciler.records.has_untold)
+    }
+
     /// Forgets those records, so that they can be submitted again.
     pub fn write_off(&mut self, LostRecords(lost): LostRecords, mark: Incomplete) {
         self.reconciler.incomplete = Some(mark);

@@ -47,6 +47,8 @@ pub(super) struct Records {
     pub(super) made_without_calls: u64,
     /// What has been saved since the watcher last looked for the armed records that this ends.
     pub(super) just_saved: Vec<Arc<Record>>,
+    /// Whether an event was left out since the node last asked, because its record could not be read.
+    pub(super) has_untold: bool,
     /// See [`Saved::effort`](crate::Saved::effort).
     pub(super) effort: Cell<u64>,
     /// Records grow only while all of them take less than this. It is half of the quota, and shared
@@ -62,11 +64,12 @@ impl Records {
         Self {
             catalog: Catalog::new(settings.keep_blocks, settings.is_member, seed),
             cache: Cache::new(seed),
+            shared: SharedAncestors::new(shared_bytes, reader.position()),
             store: Store::new(reader),
-            shared: SharedAncestors::new(shared_bytes),
             next_serial: Serial(0),
             made_without_calls: 0,
             just_saved: Vec::new(),
+            has_untold: false,
             effort: Cell::new(0),
             growth_limit_bytes: (settings.quota_bytes / 2).max(MIN_ROOM_BYTES),
             taken_from_height: None,

@@ -29,6 +29,8 @@ impl Reconciler {
             } else {
                 self.wake_holders(&record, |entry| entry.is_open() && entry.is_under_floor);
             }
+        } else {
+            self.note_untold(slot);
         }
         self.records.catalog.update(slot, |entry| {
             entry.is_abandoned |= is_abandonment;
@@ -58,10 +60,16 @@ impl Reconciler {
 
     /// Tells clients that a record has ended, and forgets it. `record` is its contents, if they can be read.
     pub(super) fn end(&mut self, slot: RecordSlot, record: Option<&Record>, ending: Ending) {
-        if let Some(record) = record {
-            self.emit(slot, record, EventKind::Ended(ending));
+        match record {
+            Some(record) => self.emit(slot, record, EventKind::Ended(ending)),
+            None => self.note_untold(slot),
         }
         self.forget(slot, record);
+    }
+
+    /// Has clients told that they have missed an event, since its record cannot be read.
+    pub(super) fn note_untold(&mut self, slot: RecordSlot) {
+        self.records.has_untold |= self.records.catalog[slot].is_wanted();
     }
 
     pub(super) fn forget(&mut self, slot: RecordSlot, record: Option<&Record>) {

@@ -47,14 +47,15 @@ struct Kept {
 }
 
 impl SharedAncestors {
-    pub(super) fn new(max_bytes: u64) -> Self {
+    /// Its keys begin above the store's `position`, since a file that could not be read may have any lower one.
+    pub(super) fn new(max_bytes: u64, position: u64) -> Self {
         let (kept, loans, unborrowed, bytes) = Default::default();
         Self {
             kept,
             loans,
             unborrowed,
             no_sweep_before: Moment::START,
-            next_key: FIRST_SHARED_KEY,
+            next_key: FIRST_SHARED_KEY + 2 * position,
             bytes,
             max_bytes,
         }

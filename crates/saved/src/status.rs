@@ -198,6 +198,25 @@ pub(super) fn kept_out(
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
+    family_outside(reconciler, (txid, false), pool, chain)
+}
+
+/// The same for the parent of a call, which may also be one that pays less than the minimum without a child.
+pub(super) fn spendable(
+    reconciler: &Reconciler,
+    txid: Txid,
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> Result<Vec<Tx>, StorageError> {
+    family_outside(reconciler, (txid, true), pool, chain)
+}
+
+fn family_outside(
+    reconciler: &Reconciler,
+    (txid, has_child): (Txid, bool),
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> Result<Vec<Tx>, StorageError> {
     for (slot, entry) in reconciler.records.catalog.find(Subject::Tx(txid)) {
         if !entry.is_open() || pool.contains(&txid) {
             continue;
@@ -223,8 +242,13 @@ pub(super) fn kept_out(
                 Ok(!siblings.is_empty()
                     || !paying_siblings(&reconciler.records, &whole(), pool, chain)?.is_empty())
             };
+            let is_under_minimum =
+                |tx| record.feerate(tx, chain).cmp_rate(pool.limits().min_relay_feerate()).is_lt();
+            let needs_child =
+                has_child && entry.is_remainder && record.find(&txid).is_some_and(is_under_minimum);
             // Without its siblings, the record may not even pay the minimum.
-            if may_be_kept_out(entry) || entry.state == State::Pooled || is_helped()? {
+            if may_be_kept_out(entry) || entry.state == State::Pooled || needs_child || is_helped()?
+            {
                 return Ok([outlook.unconfirmed, siblings].concat());
             }
         }

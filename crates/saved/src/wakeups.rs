@@ -201,7 +201,10 @@ fn tell_absent_spenders(reconciler: &mut Reconciler, coin: OutPoint, tx: &Tx) {
     });
     let absent = BTreeSet::from_iter(absent.map(|(slot, entry)| (entry.timestamp, slot)));
     for (_, slot) in absent.into_iter().rev().take(TOLD_PER_COIN) {
-        let Ok(record) = reconciler.records.get(slot) else { continue };
+        let Ok(record) = reconciler.records.get(slot) else {
+            reconciler.note_untold(slot);
+            continue;
+        };
         let mut shown = record.package(reconciler.ladders.shown(slot)).chain(&record.ancestors);
         if record.find(&tx.txid()).is_none()
             && let Some(own) = shown.find(|own| own.outpoints().any(|spent| spent == coin))

@@ -22,6 +22,8 @@ pub(super) struct MemberRequest(Arc<Shared>);
 struct Shared {
     reads_records: AtomicBool,
     may_read_pool: AtomicBool,
+    /// The last call of a restore is a change too, and a group that has lost records is waiting for it.
+    imports: AtomicBool,
     /// Whether the member has all that was committed before the request came.
     is_confirmed: AtomicBool,
 }
@@ -30,6 +32,7 @@ impl MemberRequest {
     /// Notes that the request has a call of `method`.
     pub fn note(&self, method: &str) {
         let reads_records = RECORD_READS.contains(&method);
+        self.0.imports.fetch_or(method == "importpackage", Relaxed);
         self.0.reads_records.fetch_or(reads_records, Relaxed);
         self.0.may_read_pool.fetch_or(!reads_records && !POOLLESS_READS.contains(&method), Relaxed);
     }
@@ -41,6 +44,7 @@ impl MemberRequest {
         route: Option<Route>,
         has_changes: bool,
     ) -> Result<(), RpcError> {
+        let has_changes = has_changes || self.0.imports.load(Relaxed);
         let is_required = !has_changes && route.is_some_and(|route| !route.is_parked);
         if !is_required && !self.0.reads_records.load(Relaxed) {
             return Ok(());

@@ -57,6 +57,7 @@ pub async fn run(client: &Client, path: &Path) -> anyhow::Result<String> {
     let caveat = if store.complete { "" } else { ". The node may lack some, and the file says so" };
 
     let draft_path = path.with_added_extension("new");
+    keep_if_needed(&draft_path, &store)?;
     let mut draft = PartialFile::create(&draft_path, store)?;
     draft.add_pages(first, client).await?;
     draft.write_line(&json!({"entries": draft.entries}).to_string())?;
@@ -76,6 +77,20 @@ fn head_of(path: &Path) -> io::Result<Option<Head>> {
     };
     let line = BufReader::new(text_reader(file)).split(b'\n').next().transpose()?;
     Ok(line.as_deref().map(Head::read))
+}
+
+/// Moves aside what a failed backup has left, if it may have records that the node lacks.
+fn keep_if_needed(draft: &Path, store: &Origin) -> io::Result<()> {
+    let is_plain = fs::symlink_metadata(draft).is_ok_and(|metadata| metadata.is_file());
+    let left = is_plain.then(|| head_of(draft).ok()??.store).flatten();
+    match left.filter(|left| !store.includes(left)) {
+        Some(_) => {
+            let mut names = (1..).map(|number| draft.with_added_extension(format!("{number}")));
+            let free = names.find(|name| fs::symlink_metadata(name).is_err());
+            fs::rename(draft, free.expect("they have no end"))
+        }
+        None => Ok(()),
+    }
 }
 
 /// Two backups at once would put each other's drafts in place.

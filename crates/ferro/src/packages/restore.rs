@@ -65,13 +65,20 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
     // Only a snapshot counts armed records and watches.
     let snapshot = json!({"store": true, "snapshot": true, "brief": true, "limit": 1});
     let is_empty = total == 0 && list::<Target>(client, snapshot).await?.total == 0;
+    let skips_ended = head.store.as_ref().is_none_or(|backup| backup.runs.is_empty());
     if !merges && head.verdict(&store, is_empty)? == Verdict::Skip {
-        return Ok("Restored nothing: the node has had every record of this backup, so those that it lacks \
-                   have ended since"
-            .to_owned());
+        let caveat = match skips_ended {
+            true => {
+                ". If it had lost records under an earlier release, which noted no loss, add --merge"
+            }
+            false => "",
+        };
+        return Ok(format!(
+            "Restored nothing: the node has had every record of this backup, so those that it lacks have ended \
+             since{caveat}"
+        ));
     }
     let fork = head.store.as_ref().and_then(|backup| store.fork_from(backup));
-    let skips_ended = head.store.as_ref().is_none_or(|backup| backup.runs.is_empty());
     let batch = Batch { fork, skips_ended, ..Batch::default() };
     let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();

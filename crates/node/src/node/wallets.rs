@@ -147,6 +147,7 @@ impl Node {
     pub(super) fn apply_saved_effects(&mut self) {
         self.saved.handle_chain_saved(self.chain.steps_being_saved().start);
         self.saved.drain_outputs(&mut self.outputs, self.clock.now);
+        self.outputs.extend(self.saved.take_untold().then_some(crate::Output::EventsMissed));
         while let Some(effect) = self.saved.poll_effect() {
             self.apply_effect(effect);
         }

@@ -28,7 +28,7 @@ use crate::limits;
 use crate::reconciler::{Reconciler, at_least_made};
 use crate::record::{Record, RecordKind, Rung, Submitter, Terms};
 use crate::siblings::{joined_to, without_conflicts};
-use crate::status::{kept_out, latest};
+use crate::status::{latest, spendable};
 use crate::{Reply, StorageError};
 
 /// Who makes a call, and where it stands.
@@ -260,7 +260,7 @@ impl PendingRecord {
     }
 }
 
-/// The saved ancestors of `txs` that only the floor or the cap keeps out of the pool.
+/// The saved ancestors of `txs` that only their fees keep out of the pool.
 pub(super) fn ancestors_kept_out(
     txs: &[Tx],
     reconciler: &Reconciler,
@@ -278,7 +278,7 @@ pub(super) fn ancestors_kept_out(
         {
             continue;
         }
-        let family = kept_out(reconciler, parent, cx.pool, cx.chain)?;
+        let family = spendable(reconciler, parent, cx.pool, cx.chain)?;
         for tx in family {
             if !is_among(txs, tx.txid()) && !is_among(&found, tx.txid()) {
                 found.push(tx);

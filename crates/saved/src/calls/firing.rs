@@ -168,8 +168,9 @@ impl Fired {
         let is_bump = || {
             let armed = self.record(self.fuse.armed_at, 0);
             let later = records.get(slot_of_kin(entry, &armed, &records.catalog)?).ok()?;
-            // A call that was held up on its way is stamped when it arrives.
+            // A call that was held up on its way is stamped when it arrives. None is late for an imported row.
             let is_late = records.catalog.is_of_member()
+                && self.fuse.call_index > 0
                 && entry.index() > self.index
                 && later.after.is_some_and(|after| after < self.index);
             Some(!is_late && later.may_end_armed(&armed, &self.fuse.awaited))

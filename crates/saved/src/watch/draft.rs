@@ -244,7 +244,10 @@ impl<'a> PendingEntry<'a> {
             Some((slot, held)) if is_copy && outranks(held, stamp) => (*slot, held.serial),
             _ => {
                 let kin = copy.iter().chain(&tombstones).map(|(_, row)| row.stamp);
-                let least = kin.fold(change.progress.1, Timestamp::max).next();
+                let sharing = stamp
+                    .is_none()
+                    .then(|| self.table.highest_sharing(&item, self.now, &self.records.store));
+                let least = kin.chain(sharing).fold(change.progress.1, Timestamp::max).next();
                 let stamp = stamp.unwrap_or_else(|| self.stamp_from(self.now, &item).max(least));
                 change.outcome = ImportOutcome::Saved;
                 self.added.insert(id);

@@ -5,8 +5,8 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`], [`ties`] | What a row and a finding are, and their bytes. |
-//! | [`table`] | An index of the rows, and the findings. |
+//! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
+//! | [`table`], [`ties`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`lifting`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
@@ -189,7 +189,7 @@ impl Watcher {
             if let Some(armed) = row.item.armed()
                 && let Ok(arming) = armed.open()
                 && !adoption::is_needless((*slot, row), &self.table, &reconciler.records)?
-                && let fired = armed.fired(arming, row.stamp, self.table.index_of(*slot, row))
+                && let fired = row.fired(armed, arming, self.table.index_of(*slot, row))
                 && fired.keeps(txid, reconciler, cx)?
             {
                 return Ok(Some((armed.clone(), row.stamp)));

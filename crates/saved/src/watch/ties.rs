@@ -1,13 +1,37 @@
 //! Which records and rows a row must keep its order with.
 
+use std::collections::BTreeSet;
+
 use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
-use super::row::{Item, Removal};
+use super::row::{Item, Key, Removal, Row};
+use super::slots::Slot;
+use super::table::{Table, read};
 use crate::Timestamp;
 use crate::catalog::Catalog;
+use crate::disk::Store;
 use crate::fork::{Fork, Ties};
 use crate::record::Fuse;
+
+/// An arming that shares its transactions with more rows follows every row, unread.
+const MAX_READS: usize = 16;
+
+impl Table {
+    /// The highest stamp of the rows that have a transaction of an armed `item`, if that may be as late as `now`.
+    pub fn highest_sharing(&self, item: &Item, now: Timestamp, store: &Store) -> Timestamp {
+        let txids =
+            item.armed().filter(|_| self.highest_stamp >= now).into_iter().flat_map(|it| &it.txids);
+        let slots = txids.flat_map(|txid| self.index.find(Subject::Tx(*txid))).map(Slot);
+        let slots = BTreeSet::from_iter(slots.filter(|slot| self.armed.contains(*slot)));
+        let stamp = |slot: &Slot| {
+            let row =
+                (slots.len() <= MAX_READS).then(|| read::<Row>(Key::Row(*slot), store).ok()?);
+            row.flatten().map_or(self.highest_stamp, |row| row.stamp)
+        };
+        slots.iter().map(stamp).max().unwrap_or_default()
+    }
+}
 
 impl Item {
     pub fn ties(&self, catalog: &Catalog) -> Ties {

@@ -63,14 +63,31 @@ impl Slots {
     }
 
     pub fn write(&mut self, key: u64, bytes: &[u8], dir: &dyn Directory) -> io::Result<()> {
-        let own = self.taken.get(&key).map(|(offset, _)| *offset);
-        let offset = own.or(self.free.last().copied()).unwrap_or(self.end());
-        let slot = encode(key, bytes, offset).ok_or(io::ErrorKind::InvalidInput)?;
         let file = self.unsynced.clone().map_or_else(|| dir.open(RESERVE_FILE), Ok)?;
-        self.unsynced.insert(file).write(offset, &slot)?;
-        if self.taken.insert(key, (offset, bytes.to_vec())).is_none() {
-            self.free.pop();
-        }
+        self.unsynced = Some(file.clone());
+        self.place(key, bytes, |offset, slot| file.write(offset, slot))
+    }
+
+    /// A new key whose slot cannot be written gets one in another page, or a bad page would keep out all the next.
+    fn place(
+        &mut self,
+        key: u64,
+        bytes: &[u8],
+        write: impl Fn(u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (own, end) = (self.taken.get(&key).map(|(offset, _)| *offset), self.end());
+        let write = |offset| {
+            write(offset, &encode(key, bytes, offset).ok_or(io::ErrorKind::InvalidInput)?)
+                .map(|()| offset)
+        };
+        let first = own.or(self.free.last().copied()).unwrap_or(end);
+        let offset = write(first).or_else(|error| match own {
+            Some(_) => Err(error),
+            None => write(end.max((first + 1).next_multiple_of(PAGE_BYTES as u64))),
+        })?;
+        self.taken.insert(key, (offset, bytes.to_vec()));
+        self.free.pop_if(|free| *free == offset);
+        self.free.extend((end..offset).step_by(SLOT_BYTES));
         Ok(())
     }
 
@@ -114,4 +131,22 @@ fn decode(slot: &[u8], offset: u64) -> Option<Record> {
     let (key, rest) = strip_checksum(slot, offset)?.0.split_first_chunk()?;
     let (len, rest) = rest.split_first()?;
     Some((u64::from_le_bytes(*key), rest.get(..usize::from(*len))?.to_vec()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_page_that_takes_no_writes_keeps_out_no_spare() {
+        let mut slots = Slots::default();
+        let is_bad = |offset: u64| offset / PAGE_BYTES as u64 == 1;
+        let write =
+            |offset, _: &[u8]| (!is_bad(offset)).then_some(()).ok_or(io::Error::other("bad"));
+        (0..40).for_each(|key| slots.place(key, b"rung", write).unwrap());
+        let offsets = BTreeSet::from_iter(slots.taken.values().map(|(offset, _)| *offset));
+        assert_eq!((offsets.len(), slots.end() as usize), (40, 40 * SLOT_BYTES + PAGE_BYTES));
+    }
 }

@@ -124,6 +124,41 @@ fn a_package_that_is_sent_again_after_a_loss_ends_no_armed_record_of_the_backup(
 }
 
 #[test]
+fn a_bump_that_is_lifted_twice_still_ends_a_restored_arming() {
+    let (mut fast, bump) = (Rig { skew: MINUTE, ..rig() }, justice(2_500).build());
+    fast.arm(ladder(justice, 50));
+    fast.arm(package(&bump));
+    let mut group = Rig::leader();
+    group.send(&[&cheat(), &bump]);
+    group.commit();
+    // Its rows are not checked until both are in.
+    for bytes in fast.backup() {
+        group.saved.handle_watch(CallId(0), WatchChange::import(&bytes).unwrap().unwrap(), None);
+        while group.replies.remove(&CallId(0)).is_none() {
+            group.with(|saved, cx| {
+                cx.is_ready = false;
+                saved.handle_timeout(cx)
+            });
+            group.apply_entries();
+        }
+    }
+    group.finish();
+    assert_eq!(group.state(&justice(1_000).build()), None);
+}
+
+#[test]
+fn an_arming_follows_another_of_the_same_transaction_whatever_the_clock() {
+    let (mut rig, claim) = (Rig { skew: MINUTE, ..rig() }, justice(1_000).build());
+    let children = [1_000, 5_000].map(|fee_sat| spend(&[Utxo::of(&claim, 0)], fee_sat).build());
+    for child in &children {
+        rig.arm(Arming { txs: vec![claim.clone(), child.clone()], ladder: None, funding: None });
+        rig.skew = Duration::ZERO;
+        rig.restart();
+    }
+    assert_eq!(rig.status(claim.txid()).unwrap().txids[1], children[1].txid());
+}
+
+#[test]
 fn a_repeat_is_read_with_or_without_the_index_of_its_first_call() {
     for (first_index, tail) in [(0, &[11, 8, 5, 0, 0, 0, 0, 0, 0, 0, 0][..]), (7, &[7, 0])] {
         let record = Record::new(Timestamp(9), Terms::Payment, [payment(900).build()].into());

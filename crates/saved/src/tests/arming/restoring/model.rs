@@ -80,6 +80,7 @@ impl Model {
         for (now, call) in calls.iter().enumerate() {
             for mut model in std::mem::take(&mut models) {
                 models.extend(model.without_history((now, calls), lost));
+                models.extend(model.sparing((now, calls), lost));
                 model.take(now, *call);
                 match call {
                     Call::Parent => models.extend(model.fired(|since| since < lost && lost <= now)),
@@ -91,7 +92,7 @@ impl Model {
     }
 
     /// What else may come of a call that repeats a record from before the loss.
-    fn without_history(&self, (now, calls): (usize, &[Call]), lost: usize) -> Vec<Self> {
+    fn without_history(&self, (now, calls): (usize, &[Call]), lost: usize) -> Option<Self> {
         let is_away = |key| now >= lost && self.saved_since(key).is_some_and(|since| since < lost);
         let mut model = self.clone();
         model.take(now, calls[now]);
@@ -100,16 +101,30 @@ impl Model {
             Call::Submit(new, has_cheat) if is_away((new, has_cheat)) => {
                 let is_new = |state| matches!(state, State::Armed(since) if since >= lost);
                 model.things.retain(|(old, _), state| !(is_new(*state) && new.bumps(*old)));
-                // A record keeps the stamps of its first and last calls only, and an arming ends nothing.
-                let is_forgotten = !has_cheat && calls[now..].contains(&Call::Arm(new));
-                [model].into_iter().chain(is_forgotten.then(|| self.clone())).collect()
             }
             Call::Arm(new) if is_away((new, false)) => {
                 model.things.insert((new, false), State::Armed(now));
-                vec![model]
             }
-            _ => Vec::new(),
+            _ => return None,
         }
+        Some(model)
+    }
+
+    /// The same for a submission that spares what was saved before the loss.
+    fn sparing(&self, (now, calls): (usize, &[Call]), lost: usize) -> Option<Self> {
+        let Call::Submit(new, false) = calls[now] else { return None };
+        // A record keeps the stamps of its first and last calls only, and an arming ends nothing.
+        let is_forgotten = calls[now..].contains(&Call::Arm(new));
+        // What had fired may fire again, from an older backup's row.
+        let is_rival = |old, since: usize| calls[since] == Call::Arm(old) && !new.bumps(old);
+        let is_spared = |old, since| since < lost && (is_forgotten || is_rival(old, since));
+        let mut model = self.clone();
+        model.take(now, calls[now]);
+        let spared = self.things.iter().filter(|(key, _)| {
+            key.0 != new && self.saved_since(**key).is_some_and(|since| is_spared(key.0, since))
+        });
+        model.things.extend(spared);
+        (now >= lost).then_some(model)
     }
 
     fn fired(self, may_be_away: impl Fn(usize) -> bool) -> Vec<Self> {
