@@ -7,7 +7,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - Without a courier, the hostile benchmark's worst p99 was 0.89, 1.25 and 0.38 s, against 0.56, 0.50 and 0.58 s at 5c6418f6. Both slow runs were in the class with one honest peer. [The runs](runs/cost-of-fixes.md) have the rest.
 - A rival is told once for each record and each bump. Twelve bumps of one rival of 90 kB put 204 MB on `/events` for 90 waiting records, against 17 MB at 5c6418f6.
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
-- A node that lost `saved/` and was marked complete under 5c6418f6 still skips its older backup after the upgrade.
 - A waiting payment that was replaced only at the builders stays in view at its relay.
 - In [twelve checked histories](runs/receipts-and-events.md), two ladders were a rung above the checker's bound, and one package was late after a partition.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
@@ -20,15 +19,12 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 ## Checks and promises to make strict
 
 - The property of ladders excuses [an open bug](bugs/unseen-bystander-raises-a-ladder.md) after any restart with a stranger's transaction under a version 3 root. It also lets any rival excuse a climb of any ladder, with or without a reorganization.
-- A group no longer puts every wallet's call after a bare import, or one from an unrelated store. So a clock that was once fast can undo its abandonment. [Forks](forks.md) has the reason.
 
 ## Read only
 
-- A backup from before a conflict revives an abandoned package's parent, once the abandonment is buried.
 - A first submission while a heavy twin is confirmed saves the heavy witness.
 - Strangers' submissions share one line with wallets' `sendrawtransaction`, and one that hangs up gives back its place while its call stays queued.
 - During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
 - The Electrum server reports a broadcast that timed out as -28.
-- A wiped lone node answers an old cursor of `listspends` with an empty list.
 - A builder that is cut off gives final refusals that a newer block could lift.
 - A carried parcel has no joints, so without a courier two children of a confirmed parent cannot pay for each other.

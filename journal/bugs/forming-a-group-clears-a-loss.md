@@ -21,4 +21,4 @@ Catching up clears the mark only if the group knows that this member had handed 
 
 ## Cost
 
-Such a group answers reads with -28 until its operator has restored a backup and called `markcomplete`.
+Such a group answers reads with -28 until its operator has restored [a backup](restore-completes-no-group.md) or called `markcomplete`.

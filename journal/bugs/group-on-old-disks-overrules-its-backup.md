@@ -21,4 +21,4 @@ A group goes by the same rule as a lone node: only its calls after [the fork](..
 
 ## Cost
 
-A backup of an unrelated store whose clock was fast can now outrank a group's calls, once its stamps are in the past. That takes `--merge`.
+At first [any import could outrank a group's calls](import-outranks-a-groups-call.md).

@@ -17,7 +17,7 @@ It came with [the tombstones](../stamped-rows.md). An imported one was believed 
 
 ## Fix
 
-A call that was made here after [the fork](../forks.md) is later than all of the backup. That holds for records and rows alike, and both ways: a fast arming does not undo a later removal either. A tombstone or an abandonment that spares a row is saved with a stamp below that row's, so a start or the next restore agrees.
+A call that was made here after [the fork](../forks.md) is later than all of the backup. That holds for records and rows alike, and both ways: a fast arming does not undo a later removal either. The later call's stamp is raised above the import's, so a start or the next restore agrees.
 
 ## Cost
 

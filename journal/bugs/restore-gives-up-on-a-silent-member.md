@@ -17,7 +17,7 @@ A whole restore ends with `markcomplete` if its target was not complete. At a me
 
 ## Fix
 
-A restore marks only a lone node as complete. A member whose own store was damaged becomes complete by catching up, and giving up on another member is left to the operator.
+A restore marks only a lone node as complete. A member whose own store was damaged becomes complete by catching up [or by the restore's entry in the log](restore-completes-no-group.md), and giving up on another member is left to the operator.
 
 A restore also looks at its target again when it has finished. If that has found a loss meanwhile, the restore neither counts as taken nor clears the mark. No test shows that part.
 
