@@ -1,9 +1,12 @@
-//! What the chain has made of a record. It is always worked out afresh, from the record alone.
+//! What the chain has made of a record. It is worked out afresh, but for a conflict that the chain has forgotten.
+
+use std::collections::BTreeSet;
 
 use ferro_chain::{ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::{Pool, Reason, Refusal};
 use smallvec::SmallVec;
 
+use super::ancestors::parents;
 use super::record::{Premise, Record};
 
 /// What the chain has made of a whole record.
@@ -36,8 +39,8 @@ pub(super) struct RungOutlook {
     pub(super) lost_coins: Vec<OutPoint>,
     /// The parents of those that are neither confirmed nor in the record.
     pub(super) unknown_parents: Vec<Txid>,
-    /// The first of those that is not in the pool either. The chain may conflict with it unseen.
-    missing_parent: Option<Txid>,
+    /// The coins that it needs, and that are not in the pool either. The chain may conflict with it unseen.
+    missing_coins: Vec<OutPoint>,
     /// The height of its last member, if all are confirmed.
     confirmed_height: Option<u32>,
 }
@@ -118,7 +121,26 @@ impl Outlook {
     /// rung is known to be open.
     pub(super) fn missing_ancestor(&self) -> Option<Txid> {
         let mut open = self.rungs.iter().filter(|rung| rung.is_open());
-        open.next()?.missing_parent.filter(|_| open.all(|rung| rung.missing_parent.is_some()))
+        let coin = open.next()?.missing_coins.first()?;
+        open.all(|rung| !rung.missing_coins.is_empty()).then_some(coin.txid)
+    }
+
+    /// A conflict stands for as long as the block in which it was seen, though a snapshot has left out the
+    /// transaction whose coin it took. `has_seen_conflict` says whether the chain has such a block.
+    pub(super) fn recalling(
+        mut self,
+        has_seen_conflict: impl FnOnce() -> bool,
+        chain: &dyn ChainView,
+    ) -> Self {
+        if self.missing_ancestor().is_some() && has_seen_conflict() {
+            for RungOutlook { lost_coins, missing_coins, .. } in &mut self.rungs {
+                if lost_coins.is_empty() {
+                    lost_coins
+                        .extend(missing_coins.extract_if(.., |it| !chain.knows_spender_of(it)));
+                }
+            }
+        }
+        self
     }
 }
 
@@ -170,6 +192,13 @@ impl RungOutlook {
         }
         outlook.confirmed_height = is_confirmed.then_some(last_height);
         outlook.check_coins(pool, chain);
+        if !outlook.missing_coins.is_empty() && last_height > 0 {
+            let family = family.iter().filter_map(|txid| record.find(txid));
+            let unconfirmed = without_forgotten(outlook.unconfirmed, family);
+            let confirmed_height = unconfirmed.is_empty().then_some(last_height);
+            outlook = Self { unconfirmed, confirmed_height, ..Self::default() };
+            outlook.check_coins(pool, chain);
+        }
         outlook
     }
 
@@ -184,9 +213,13 @@ impl RungOutlook {
     }
 
     fn resting_on(mut self, premise: Option<&Premise>, chain: &dyn ChainView) -> Self {
-        let has_failed =
-            |it: &&Premise| is_spent(&it.coin, chain) && !is_in_chain(&it.spender, chain);
-        self.lost_coins.extend(premise.filter(has_failed).map(|premise| premise.coin));
+        let is_unmet =
+            |it: &&Premise| chain.coin(&it.coin).is_none() && !is_in_chain(&it.spender, chain);
+        match premise.filter(is_unmet) {
+            Some(it) if is_spent(&it.coin, chain) => self.lost_coins.push(it.coin),
+            Some(it) => self.missing_coins.push(it.coin),
+            None => {}
+        }
         self
     }
 
@@ -224,11 +257,22 @@ impl RungOutlook {
                     // A coin that the chain never had is no conflict: the chain may be behind. Nor is one
                     // that this very transaction may have spent.
                     self.unknown_parents.push(coin.txid);
-                    self.missing_parent.get_or_insert(coin.txid);
+                    self.missing_coins.push(coin);
                 }
             }
         }
     }
+}
+
+/// Takes from `unknown` the ancestors of the rest of `family`. That has confirmed, so they have too, though a
+/// snapshot has left them out.
+fn without_forgotten<'a>(mut unknown: Vec<Tx>, family: impl Iterator<Item = &'a Tx>) -> Vec<Tx> {
+    let mut confirmed = Vec::from_iter(family.filter(|tx| !unknown.contains(tx)).cloned());
+    while !confirmed.is_empty() {
+        let parents = BTreeSet::from_iter(confirmed.iter().flat_map(parents));
+        confirmed = unknown.extract_if(.., |tx| parents.contains(&tx.txid())).collect();
+    }
+    unknown
 }
 
 /// Whether the chain has had this coin, and is known to have spent it.

@@ -503,13 +503,15 @@ pub(super) fn settled_state(
     record_state: &RecordState,
     cx: &Context<'_>,
 ) -> State {
-    match Outlook::of(record, cx.pool, cx.chain).chain_status() {
+    let noted = record_state.conflict_height(cx.chain);
+    let outlook = Outlook::of(record, cx.pool, cx.chain).recalling(|| noted.is_some(), cx.chain);
+    match outlook.chain_status() {
         ChainStatus::Open => State::Unjudged,
         ChainStatus::Confirmed { height, .. } => {
             State::Confirmed { height: at_least_made(height, record) }
         }
         ChainStatus::Conflicted => {
-            let height = record_state.conflict_height(cx.chain).unwrap_or(cx.tip_height());
+            let height = noted.unwrap_or(cx.tip_height());
             State::Conflicted { height: at_least_made(height, record) }
         }
     }

@@ -180,7 +180,9 @@ impl Reconciler {
         cx: &Context<'_>,
     ) -> Result<Option<Judged>, StorageError> {
         let judged = self.with_ancestors(slot, record, cx)?;
-        let judged = self.with_beaten(judged, cx)?;
+        let mut judged = self.with_beaten(judged, cx)?;
+        let has_seen_conflict = || self.noted_conflict(slot, &judged.record, cx.chain).is_some();
+        judged.outlook = judged.outlook.recalling(has_seen_conflict, cx.chain);
         self.note_outside(slot, &judged.record);
         match judged.outlook.chain_status() {
             ChainStatus::Open => self.revive(&judged),
@@ -431,6 +433,16 @@ impl Reconciler {
         })
     }
 
+    /// The height of the conflict that a record's state names, if the chain still has that block.
+    fn noted_conflict(
+        &self,
+        slot: RecordSlot,
+        record: &Record,
+        chain: &dyn ChainView,
+    ) -> Option<u32> {
+        self.records.read_record_state(slot, record)?.conflict_height(chain)
+    }
+
     /// The height of the block that left a record no rung, and the conflicts that were seen. If that
     /// block is unknown, the tip is the latest that it can have been.
     fn conflict(&self, judged: &Judged, chain: &dyn ChainView) -> (u32, Vec<Tx>) {
@@ -438,8 +450,7 @@ impl Reconciler {
             State::Conflicted { height } => {
                 Some(height).filter(|height| !self.scanner.is_in_doubt(*height))
             }
-            _ => (self.records.read_record_state(judged.slot, &judged.record))
-                .and_then(|record_state| record_state.conflict_height(chain)),
+            _ => self.noted_conflict(judged.slot, &judged.record, chain),
         };
         let mut by = Vec::new();
         let mut first_conflict = |rung: &RungOutlook| {

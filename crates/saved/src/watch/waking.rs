@@ -228,11 +228,15 @@ impl Waking {
     ) -> bool {
         let (store, chain) = (&mut parts.reconciler.records.store, cx.chain);
         let funding = row.item.armed().and_then(|armed| armed.funding);
-        let Some(funding) = funding.filter(|funding| is_spent(funding, chain)) else {
+        let Some(funding) = funding.filter(|funding| chain.coin(funding).is_none()) else {
             return false;
         };
         let known = [noted_block(slot, row, store), parts.scan.closings.get(&funding).copied()];
         let closed_in = known.into_iter().flatten().find(|it| it.height > 0 && it.is_in(chain));
+        // A spend that was seen stands with its block, though a snapshot has left the funding out.
+        if closed_in.is_none() && !is_spent(&funding, chain) {
+            return false;
+        }
         let block = closed_in.unwrap_or_else(|| BlockId::at(cx.tip_height(), chain));
         note((slot, row), block, store);
         match self.buried_at(block) {

@@ -316,6 +316,34 @@ fn a_record_that_a_snapshot_has_forgotten_is_not_called_conflicted() {
 }
 
 #[test]
+fn a_settled_record_stays_so_when_a_snapshot_forgets_its_parent() {
+    let mut rig = chain_of(pruning(1), 1);
+    let fundings = [0, 1].map(|coin| payment(coin, 1_000));
+    let [loser, winner] = fundings.each_ref().map(|funding| child_of(funding, 1_000));
+    rig.mine_with(0, &fundings);
+    rig.mine(0, 1_010);
+    assert!(rig.happens(120, |rig| rig.height(1) == 1_012));
+    rig.run_s(5);
+    rig.send(1, &loser);
+    let txs = vec![fundings[1].clone(), winner.clone()];
+    rig.reply_to(1, Call::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+    rig.mine_with(0, &[child_of(&fundings[0], 500), winner.clone()]);
+    rig.mine(0, 20);
+    rig.run_s(30);
+
+    rig.stop(1);
+    rig.replace_blocks(1_028);
+    rig.run_s(10);
+    rig.start(1);
+    assert_eq!(rig.first_answer(1, 60), Some(1_034));
+    assert!(fundings.iter().all(|tx| rig.node(1).chain().confirmed_height(&tx.txid()).is_none()));
+    let states = [&loser, &winner].map(|tx| rig.state_of(1, tx));
+    assert_eq!(states, [PackageState::Conflicted, PackageState::Confirmed]);
+    rig.mine(0, 144);
+    assert!(rig.happens(60, |rig| rig.node(1).saved_stats().bytes == 0));
+}
+
+#[test]
 fn a_spend_that_a_snapshot_hides_is_not_passed_off_as_none() {
     let mut settings = layout(1, 2, &[(2, 0), (1, 2)]);
     settings[1..].iter_mut().for_each(|relay| relay.chain.keep_bytes = Some(1));
