@@ -1,7 +1,8 @@
 //! The records whose transactions stay in memory, which are also those that are kept at the builders.
 //!
 //! A pooled record shares its transactions with the pool, so it is always here. Of the waiting ones
-//! only the best are, and a few others in turn. All others are read from the disk when their turn comes.
+//! only the best are, those that are on their first way to the builders, and a few others in turn. All others
+//! are read from the disk when their turn comes.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,11 +17,17 @@ use ferro_wire::courier::{ParcelId, Priority};
 use super::catalog::{Catalog, Rank, RecordSlot, State};
 use super::context::Context;
 use super::record::Record;
-use super::rotation::Rotation;
+use super::rotation::{Rotation, STAY};
 
 /// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
 /// little that nearly all are read from the disk.
 const WAITING_BYTES: usize = if cfg!(test) { 2_000 } else { 16 << 20 };
+/// The size on disk of those that take turns, beyond which the next must wait. That is enough for the rechecker's
+/// usual pace.
+const ROTATION_BYTES: u64 = 4 << 20;
+/// Stops calls that outrun the links from filling memory with records that have yet to be sent. It is about a
+/// full block of payments.
+const LEAVING_BYTES: u64 = if cfg!(test) { 4_000 } else { 128 << 20 };
 /// What a record takes beside its transactions.
 const RECORD_OVERHEAD_BYTES: usize = 400;
 
@@ -78,6 +85,8 @@ pub(super) struct Cache {
     waiting_bytes: usize,
     /// While one of these waits, it is in neither order.
     rotation: Rotation,
+    /// The same for the outranked ones whose first sending may not be over. Strangers have their own room.
+    leaving: [Rotation; 2],
     departed: Vec<RecordSlot>,
     parcels_made: u64,
     effects: VecDeque<Effect>,
@@ -88,8 +97,10 @@ struct Held {
     shown: Shown,
     parcel: Option<ParcelId>,
     majority: Majority,
-    /// Its share of `waiting_bytes`, which is 0 while it is pooled or rotated in.
+    /// Its share of `waiting_bytes`, which is 0 while it is pooled, rotated in or leaving.
     bytes: u32,
+    /// Until then it may be on its first way to the builders, and does not lose its place for its rank.
+    new_until: Moment,
 }
 
 /// A record, and what the network is shown of it.
@@ -152,7 +163,8 @@ impl Cache {
             next_in_turn: None,
             waiting: BTreeSet::new(),
             waiting_bytes: 0,
-            rotation: Rotation::default(),
+            rotation: Rotation::new(ROTATION_BYTES),
+            leaving: [LEAVING_BYTES; 2].map(Rotation::new),
             departed: Vec::new(),
             parcels_made: 0,
             effects: VecDeque::new(),
@@ -194,22 +206,35 @@ impl Cache {
         Some(held.shown.record.clone())
     }
 
-    /// Keeps an open record if it is pooled, rotated in or among the best, and brings the courier up to date.
+    /// Keeps an open record if it is pooled, new, rotated in or among the best, and brings the courier up to date.
     /// If it `is_news`, the builders are sent it without being asked first.
-    pub(super) fn hold(&mut self, rank: Rank, shown: Shown, is_pooled: bool, is_news: bool) {
+    pub(super) fn hold(
+        &mut self,
+        rank: Rank,
+        shown: Shown,
+        is_pooled: bool,
+        is_news: bool,
+        now: Moment,
+    ) {
         let old = self.take(rank);
-        let is_unranked = is_pooled || self.rotation.contains(rank.1);
+        let new_until = match &old {
+            _ if is_news => now + STAY,
+            Some(old) => old.new_until,
+            None => Moment::START,
+        };
+        let is_leaving = self.leaving.iter().any(|leaving| leaving.contains(rank.1));
+        let is_unranked = is_pooled || is_leaving || self.rotation.contains(rank.1);
         let bytes = if is_unranked { 0 } else { size_bytes(&shown.record) };
         let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
             && self.waiting.last().is_some_and(|worst| *worst < rank);
-        if !is_unranked && !is_news && is_outranked {
+        if !is_unranked && new_until <= now && is_outranked {
             self.effects.extend(old.and_then(|held| held.parcel).map(Effect::Forget));
             return;
         }
         let answer = old.as_ref().map(|old| (old.parcel, old.majority));
         let parcel = self.hand_over(old, &shown, is_news);
         let (_, majority) = answer.filter(|(old, _)| *old == parcel).unwrap_or_default();
-        self.held.insert(rank.1, Held { shown, parcel, majority, bytes: bytes as u32 });
+        self.held.insert(rank.1, Held { shown, parcel, majority, bytes: bytes as u32, new_until });
         if is_pooled {
             self.pooled.insert(rank);
         }
@@ -222,7 +247,18 @@ impl Cache {
         while self.waiting_bytes > WAITING_BYTES
             && let Some(&worst) = self.waiting.last().filter(|_| self.waiting.len() > 1)
         {
-            self.release(worst);
+            self.outrank(worst, now);
+        }
+    }
+
+    /// Takes a waiting record from among the best. Delivery would drop a new one unsent, so that stays for a while.
+    fn outrank(&mut self, rank: Rank, now: Moment) {
+        let Some(held) = self.take(rank) else { return };
+        if now < held.new_until {
+            self.leaving[held.shown.record.submitter as usize].begin(rank.1, held.bytes, now);
+            self.held.insert(rank.1, Held { bytes: 0, ..held });
+        } else {
+            self.effects.extend(held.parcel.map(Effect::Forget));
         }
     }
 
@@ -233,8 +269,8 @@ impl Cache {
 
     /// Has the next reconciliation keep a record for a while, unless it is here already.
     pub(super) fn rotate_in(&mut self, slot: RecordSlot, catalog: &Catalog, now: Moment) {
-        while let Some(over) = self.rotation.end_one(now) {
-            self.departed.push(over);
+        while self.rotation.is_full() && self.rotation.is_due(now) {
+            self.departed.extend(self.rotation.end_oldest());
         }
         if self.get(slot).is_none() {
             self.rotation.begin(slot, catalog[slot].disk_bytes, now);
@@ -249,12 +285,23 @@ impl Cache {
     /// Moves records that have left the pool or the rotation into the memory limit for waiting ones, without
     /// waiting for their next reconciliation. Calls can evict records faster than reconciliations are done, and each
     /// would keep its transactions in memory meanwhile.
-    pub(super) fn demote_departed(&mut self, catalog: &Catalog) {
+    pub(super) fn demote_departed(&mut self, catalog: &Catalog, now: Moment) {
+        for leaving in &mut self.leaving {
+            while let is_due = leaving.is_due(now)
+                && (is_due || leaving.is_full())
+                && let Some(slot) = leaving.end_oldest()
+            {
+                if let Some(held) = self.held.get_mut(&slot).filter(|_| !is_due) {
+                    held.new_until = now;
+                }
+                self.departed.push(slot);
+            }
+        }
         while let Some(slot) = self.departed.pop() {
             if let Some(held) = self.held.get(&slot).filter(|held| held.bytes == 0)
                 && catalog[slot].state == State::Waiting
             {
-                self.hold(catalog.rank(slot), held.shown.clone(), false, false);
+                self.hold(catalog.rank(slot), held.shown.clone(), false, false, now);
             }
         }
     }

@@ -9,9 +9,7 @@ use ferro_wire::Moment;
 use super::catalog::RecordSlot;
 
 /// Long enough for a payment to go by courier, and for the builders to answer.
-const STAY: Duration = Duration::from_secs(12);
-/// Their size on disk, beyond which the next must wait. That is enough for the rechecker's usual pace.
-const BYTES: u64 = 4 << 20;
+pub(super) const STAY: Duration = Duration::from_secs(12);
 
 /// The records that are in memory for a while, whatever their rank.
 #[derive(Debug, Default)]
@@ -20,16 +18,25 @@ pub(super) struct Rotation {
     /// Each with its size and when it may be sent away, oldest first.
     order: VecDeque<(RecordSlot, u32, Moment)>,
     bytes: u64,
+    room_bytes: u64,
 }
 
 impl Rotation {
+    pub(super) fn new(room_bytes: u64) -> Self {
+        Self { room_bytes, ..Self::default() }
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.bytes >= self.room_bytes
+    }
+
     pub(super) fn contains(&self, slot: RecordSlot) -> bool {
         self.slots.contains(&slot)
     }
 
     /// When one more may begin.
     pub(super) fn room_at(&self) -> Moment {
-        self.order.front().filter(|_| self.bytes >= BYTES).map_or(Moment::START, |oldest| oldest.2)
+        self.order.front().filter(|_| self.is_full()).map_or(Moment::START, |oldest| oldest.2)
     }
 
     pub(super) fn begin(&mut self, slot: RecordSlot, bytes: u32, now: Moment) {
@@ -39,10 +46,13 @@ impl Rotation {
         }
     }
 
-    /// Ends the oldest, if it has had its time and its room is needed.
-    pub(super) fn end_one(&mut self, now: Moment) -> Option<RecordSlot> {
-        let (slot, bytes, _) =
-            self.order.pop_front_if(|oldest| self.bytes >= BYTES && oldest.2 <= now)?;
+    /// Whether the oldest has had its time.
+    pub(super) fn is_due(&self, now: Moment) -> bool {
+        self.order.front().is_some_and(|oldest| oldest.2 <= now)
+    }
+
+    pub(super) fn end_oldest(&mut self) -> Option<RecordSlot> {
+        let (slot, bytes, _) = self.order.pop_front()?;
         self.slots.remove(&slot);
         self.bytes -= u64::from(bytes);
         Some(slot)

@@ -74,7 +74,7 @@ impl Schedule {
         {
             work += self.reconcile(slot, reconciler, cx);
         }
-        reconciler.records.cache.demote_departed(&reconciler.records.catalog);
+        reconciler.records.cache.demote_departed(&reconciler.records.catalog, now);
         if !reconciler.scanner.is_reading() && !reconciler.work_queue.has_due() {
             // Every record that the blocks concern has been reconciled, so they are no longer needed.
             if reconciler.scanner.finish() {
@@ -271,6 +271,6 @@ fn carry(
     let txs = outlook.is_open().then_some(outlook.unconfirmed)?;
     let check = if record.is_verified { None } else { cx.pool.signature_check(&txs, cx.chain) };
     let shown = Shown::new(record, rung, &txs, cx);
-    records.cache.hold(records.catalog.rank(slot), shown, false, false);
+    records.cache.hold(records.catalog.rank(slot), shown, false, false, cx.clock.now);
     check
 }

@@ -279,6 +279,7 @@ impl Reconciler {
         self.publish(
             slot,
             Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted },
+            cx.clock.now,
         );
     }
 
@@ -569,7 +570,7 @@ impl Reconciler {
     }
 
     /// Tells the catalog, the courier, gossip and clients where a reconciliation has left a record.
-    fn publish(&mut self, slot: RecordSlot, placement: Placement) {
+    fn publish(&mut self, slot: RecordSlot, placement: Placement, now: Moment) {
         let Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted } = placement;
         let Records { catalog, cache, .. } = &mut self.records;
         let (old, state) = (catalog[slot], if is_pooled { State::Pooled } else { State::Waiting });
@@ -581,7 +582,7 @@ impl Reconciler {
             (entry.state, entry.is_under_floor) = (state, is_under_floor);
             entry.told = if is_pooled { Told::Nothing } else { entry.told };
         });
-        cache.hold(catalog.rank(slot), shown.clone(), is_pooled, is_news);
+        cache.hold(catalog.rank(slot), shown.clone(), is_pooled, is_news, now);
         let is_back = is_pooled && old.told != Told::Nothing;
         cache.ask_for(cache.parcel(slot).filter(|_| is_back).map(Effect::Retry));
         // Our peers have heard of it before. They may have dropped it, even while we were down.

@@ -10,6 +10,7 @@ mod calls_in_doubt;
 mod copies;
 mod endings;
 mod firing;
+mod first_sending;
 mod ladder_guards;
 mod ladders;
 mod late_calls;
