@@ -27,7 +27,7 @@ use crate::handle::Request;
 use crate::{NodeHandle, StartError};
 
 const SAVED_DIR: &str = "saved";
-const CHAIN_DIR: &str = "chain";
+pub(crate) const CHAIN_DIR: &str = "chain";
 const RULINGS_DIR: &str = "rulings";
 const CONTACTS_FILE: &str = "contacts";
 const NETWORK_FILE: &str = "network";

@@ -106,6 +106,11 @@ fn troubles(url: &str, member: &MemberHealth) -> Vec<String> {
     let trouble = member.group().and_then(|group| group.trouble.as_ref());
     let own = info.warnings.iter().chain(trouble.map(|trouble| &trouble.advice));
     let mut warnings = Vec::from_iter(own.map(|warning| format!("at {url}, {warning}")));
+    if info.read_only {
+        warnings.push(format!(
+            "the gateway has the read-only password of {url}: give it `rpc.auth` or `rpc.wallet_auth`"
+        ));
+    }
     let state = match member.health {
         Health::Foreign if info.group.is_none() => {
             "counts as down: give its node.toml the same `[group]` as the others'"
@@ -172,6 +177,9 @@ fn failure(gateway: &Gateway, view: &View) -> Option<String> {
     let leader = &view.all[leader.member];
     if let Some(why) = leader.info.as_ref().and_then(|info| info.unreliable.as_ref()) {
         return Some(format!("wallets cannot rely on the leader: {why}"));
+    }
+    if leader.info.as_ref().is_some_and(|info| info.read_only) {
+        return Some("the leader takes no submission with the gateway's password".into());
     }
     leader.is_stale().then(|| "no node hears a builder, so answers may be stale".into())
 }

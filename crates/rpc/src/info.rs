@@ -36,6 +36,9 @@ pub struct NodeInfo {
     pub warnings: Vec<String>,
     /// Why it might not save a wallet's next call, or might have lost an earlier one.
     pub unreliable: Option<String>,
+    /// Whether the caller's role may save nothing. An earlier release does not say.
+    #[serde(default)]
+    pub read_only: bool,
     /// Absent on a lone node.
     pub group: Option<GroupInfo>,
 }

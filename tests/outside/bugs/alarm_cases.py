@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """States that a node must leave by itself, or else tell its operator of. The cases about alerts need promtool."""
 import base64
+import http.client
 import json
 import re
 import shutil
@@ -10,10 +11,12 @@ import time
 import urllib.request
 from pathlib import Path
 
-from groups_cases import Group, is_success, outcome
-from harness import CASES, KEEPS_TWO_BLOCKS, NO_COURIER, Net, Route, Tx, case, coin, happens, need, promise, run_cases, wait
+from groups_cases import Group, is_success, outcome, role
+from harness import CASES, FERRO, KEEPS_TWO_BLOCKS, NO_COURIER, Net, Route, Tx, case, coin, happens, need, promise, run_cases, wait
 
 CASES.clear()  # of the file that lends its helpers
+
+COUNTER = 'ferro_submissions_total{result="storage-failed"}'
 
 
 def alerts_after_an_hour(node):
@@ -107,6 +110,102 @@ def pruned_relay_follows_a_reorganization_through_a_peer_with_every_block():
     need(follows_a_reorganization("[chain]\nkeep_blocks = 288\n")[0], "control: it did not follow a pruning peer")
     follows, health = follows_a_reorganization("")
     promise(follows, f"45 s after six blocks were undone it is still on the old branch: {health}")
+
+
+def alerts_for_a_refused_rescue(settings):
+    with Net(builders=1, relays=1) as (builder, relay):
+        builder.start(settings="[pool]\nmin_relay_sat_per_vbyte = 50\n").reaches(0).mine(1)
+        relay.start(addnode=[builder], settings=settings).reaches(1)
+        parent = Tx([coin(1)], 0)
+        child = Tx([parent.out(0)], 2_000)
+        relay.accept(parent, child)
+        wait(lambda: relay.getpackagestatus(child.txid)["builders"]["refusing"], "the builder's refusal")
+        time.sleep(3)
+        builders = relay.getpackagestatus(child.txid)["builders"]
+        need((builders["asked"], builders["holding"], builders["total"]) == (True, 0, 1), f"its status has {builders}")
+        return alerts_after_an_hour(relay)
+
+
+@case
+def alert_fires_for_a_refused_rescue_without_a_courier():
+    need("FerroFewReceipts" in alerts_for_a_refused_rescue(""), "control: it does not fire with a courier")
+    fired = alerts_for_a_refused_rescue(NO_COURIER)
+    promise("FerroFewReceipts" in fired, f"every builder refuses the rescue, and the alerts that fire are {fired}")
+
+
+def ask(node, verb, path, body=None, **headers):
+    connection = http.client.HTTPConnection("127.0.0.1", node.rpc_port, timeout=30)
+    headers = {name.replace("_", "-"): value for name, value in headers.items()}
+    connection.request(verb, path, body, {"Authorization": "Basic " + base64.b64encode(b"user:password").decode(), **headers})
+    text = connection.getresponse().read().decode()
+    connection.close()
+    return text
+
+
+def failures_after(broadcasts):
+    with Net(builders=1) as (node,):
+        node.start(settings="[saved]\nstranger_quota_bytes = 20000\n").reaches(0)
+        for k in range(broadcasts):
+            call = {"jsonrpc": "2.0", "id": 1, "method": "submitpackage", "params": [[Tx([coin(k)], 200).hex]]}
+            ask(node, "POST", "/", json.dumps(call), Ferro_Role="stranger")
+        node.accept(Tx([coin(1_000)], 1_000))
+        need(node.health()[0] == 200, "the node is not healthy")
+        return next(float(line.split()[-1]) for line in ask(node, "GET", "/metrics").splitlines() if line.startswith(COUNTER))
+
+
+@case
+def strangers_full_quota_pages_nobody():
+    need(failures_after(5) == 0, "control: the counter rose within the quota")
+    count = failures_after(200)
+    promise(count == 0, f"wallets' packages are saved, and FerroCannotSave's counter rose by {count}")
+
+
+def days_left(mounted, settings=""):
+    """Ten blocks take 3 MB of a disk of 20 MB, so it is full within an hour."""
+    with Net(builders=1, relays=1) as (builder, relay):
+        builder.start().reaches(0)
+        relay.start(addnode=[builder], settings=settings).reaches(0).wipe()
+        (relay.data / mounted).mkdir(parents=True)
+        mount = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs -o size=20m tmpfs "$0" && exec "$@"', relay.data / mounted]
+        relay.process = subprocess.Popen([*mount, FERRO, "node", "--config", relay.dir / "node.toml"], stderr=subprocess.DEVNULL)
+        for k in range(10):
+            builder.block(Tx([coin(k)], 0, witness_pad=300_000))
+        return relay.reaches(10).getstatus()["node"]["disk"]["days_left"]
+
+
+@case
+def forecast_goes_by_the_disk_of_the_chain():
+    need(days_left("") == 0, "control: it is wrong on one disk")
+    days = days_left("chain")
+    promise(days == 0, f"the chain's disk is full within an hour, and the forecast is {days} days")
+
+
+@case
+def forecast_counts_the_blocks_that_pruning_will_keep():
+    need(days_left("") == 0, "control: it is wrong without pruning")
+    days = days_left("", "[chain]\nkeep_blocks = 288\n")
+    promise(days == 0, f"288 blocks need 86 MB of a disk of 20 MB, and the forecast is {days} days")
+
+
+def health_and_submission(setting):
+    with Group() as group:
+        for member in group.members:
+            member.stop()
+            path = member.dir / "node.toml"
+            path.write_text(path.read_text().replace('auth = "user:password"', f'auth = "operator:other"\n{setting} = "user:password"'))
+            member.again()
+        wait(lambda: "leader" in map(role, group.members), "a leader")
+        time.sleep(3)
+        result = outcome(lambda: group.gateway.submitpackage([Tx([coin(1)], 1_000).hex], 0))
+        return group.gateway.health()[0], result
+
+
+@case
+def gateway_that_may_not_submit_is_not_healthy():
+    code, result = health_and_submission("wallet_auth")
+    need(code == 200 and is_success(result), f"control: {code} and {result}")
+    code, result = health_and_submission("read_only_auth")
+    promise(code != 200 or is_success(result), f"/health is 200, and a submission gets {result}")
 
 
 if __name__ == "__main__":

@@ -84,6 +84,15 @@ impl Chain {
         self.pruning.retention != Retention::default()
     }
 
+    /// How much the bodies will still grow with blocks of this length, unless they grow for good.
+    pub fn body_bytes_to_come(&self, block_bytes: u64) -> Option<u64> {
+        let Retention { blocks, bytes } = self.pruning.retention;
+        let length_of = |count: u32| u64::from(count) * block_bytes;
+        let by_count = blocks.map(|count| length_of(count.max(MIN_KEEP_BLOCKS)));
+        let by_length = bytes.map(|limit| limit.max(length_of(ALWAYS_KEPT_BLOCKS)));
+        Some(by_count.into_iter().chain(by_length).min()?.saturating_sub(self.body_bytes()))
+    }
+
     /// Keeps the bodies from this height up as long as there is room, so that they can be undone.
     pub fn want_bodies_from(&mut self, height: Option<u32>) {
         self.pruning.wanted_height = height.unwrap_or(u32::MAX);

@@ -256,8 +256,9 @@ async fn submit_together(
     let mut outcomes = Vec::with_capacity(pending.len());
     // The last is answered last. Waiting for it first spares the main loop waking this thread for each.
     for (reply, finish) in pending.into_iter().rev() {
-        let reply =
-            reply.await.inspect(|reply| backend.submissions.record(reply, started.elapsed()));
+        let reply = reply
+            .await
+            .inspect(|reply| backend.submissions.record(reply, backend.role, started.elapsed()));
         if lane == Lane::Packages {
             stages::observe(Stage::Admission, admitted_at - read_at);
             stages::observe(Stage::Saving, admitted_at.elapsed());

@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use ferro_node::{GroupRole, LadderVerdict, Node, Reply, SavedReply};
 use ferro_pool::Reason;
 use ferro_relay::Direction;
+use ferro_rpc::auth::Role;
 use ferro_wire::Purpose;
 use prometheus::core::Collector;
 use prometheus::{
@@ -56,13 +57,18 @@ impl Submissions {
         Self { results, latency: latency.expect("valid buckets") }
     }
 
-    pub fn record(&self, reply: &Reply, took: Duration) {
+    pub fn record(&self, reply: &Reply, role: Role, took: Duration) {
         let (Reply::Saved(SavedReply::Judged(verdict))
         | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict, .. })))) = reply
         else {
             return;
         };
-        let result = verdict.as_ref().map_or_else(|refusal| refusal.reason.as_str(), |_| "success");
+        let result = match verdict.as_ref().map_err(|refusal| refusal.reason) {
+            Ok(_) => "success",
+            // Anybody can fill the strangers' quota, and `storage-failed` pages the operator.
+            Err(Reason::StorageFailed) if role.is_outsider() => "stranger-storage-failed",
+            Err(reason) => reason.as_str(),
+        };
         self.results.with_label_values(&[result]).inc();
         self.latency.observe(took.as_secs_f64());
     }

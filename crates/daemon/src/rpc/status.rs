@@ -12,6 +12,7 @@ use super::health::Health;
 use super::json::block::chainwork;
 use crate::Stopped;
 use crate::config::NodeAddress;
+use crate::storage::CHAIN_DIR;
 
 /// The disk's growth is that of so many blocks.
 const RECENT_BLOCKS: u32 = 144;
@@ -103,7 +104,10 @@ fn member(listed: &NodeAddress, is_own: bool, group: &GroupStatus) -> MemberStat
 /// What the node knows of its disk without asking the system.
 pub(super) struct DiskUse {
     bytes: u64,
-    growth_bytes_per_day: u64,
+    coins_bytes_per_day: u64,
+    body_bytes_per_day: u64,
+    /// What the bodies add before pruning holds them level, if it ever does.
+    body_bytes_to_come: Option<u64>,
 }
 
 impl DiskUse {
@@ -111,32 +115,66 @@ impl DiskUse {
     /// neither catching up nor a compaction sways it.
     pub fn of(node: &Node, keeps_snapshot: bool) -> Self {
         let (chain, tree) = (node.chain(), node.chain().tree());
-        let (mut block, mut added) = (&tree[chain.tip_id()], 0);
+        let (mut block, mut coins, mut bodies) = (&tree[chain.tip_id()], 0, 0);
         let bytes_per_tx = COINS_BYTES_PER_TX + u64::from(keeps_snapshot) * SNAPSHOT_BYTES_PER_TX;
         let count = block.height().min(RECENT_BLOCKS);
         for _ in 0..count {
-            let body = if chain.is_pruning() { 0 } else { block.size() };
-            added += u64::from(body) + bytes_per_tx * u64::from(block.tx_count());
+            bodies += u64::from(block.size());
+            coins += bytes_per_tx * u64::from(block.tx_count());
             block = &tree[block.parent()];
         }
         // Blocks that come on request are taken to come once a minute.
         let interval_s =
             Some(chain.params().block_interval_s).filter(|seconds| *seconds > 0).unwrap_or(60);
+        let count = u64::from(count.max(1));
+        let per_day = |bytes| bytes * DAY_S / (count * u64::from(interval_s));
         Self {
             bytes: chain.size_on_disk() + node.saved_stats().bytes + node.watch_stats().armed_bytes,
-            growth_bytes_per_day: added * DAY_S / (u64::from(count.max(1)) * u64::from(interval_s)),
+            coins_bytes_per_day: per_day(coins),
+            body_bytes_per_day: per_day(bodies),
+            body_bytes_to_come: chain.body_bytes_to_come(bodies / count),
         }
     }
 
+    /// It is the chain that grows, and that may have a disk of its own.
     pub fn on(self, datadir: &Path) -> Option<Disk> {
-        let Self { bytes: used_bytes, growth_bytes_per_day } = self;
-        let disk = rustix::fs::statvfs(datadir).ok()?;
+        let disk = rustix::fs::statvfs(datadir.join(CHAIN_DIR)).ok()?;
         let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
+        let growth_bytes_per_day = self.daily_growth_over(free_bytes);
         Some(Disk {
-            used_bytes,
+            used_bytes: self.bytes,
             free_bytes,
             growth_bytes_per_day,
             days_left: free_bytes.checked_div(growth_bytes_per_day),
         })
+    }
+
+    /// The mean growth until so much is used up. The coins alone must fill whatever the bodies leave.
+    fn daily_growth_over(&self, free_bytes: u64) -> u64 {
+        let unpruned = self.coins_bytes_per_day + self.body_bytes_per_day;
+        let left = self.body_bytes_to_come.map_or(0, |bytes| free_bytes.saturating_sub(bytes));
+        (u128::from(self.coins_bytes_per_day) * u128::from(free_bytes))
+            .checked_div(left.into())
+            .map_or(unpruned, |pruned| pruned.min(unpruned.into()) as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bodies_count_toward_the_forecast_until_pruning_holds_them_level() {
+        let days_left = |body_bytes_to_come| {
+            let disk = DiskUse {
+                bytes: 0,
+                coins_bytes_per_day: 100,
+                body_bytes_per_day: 900,
+                body_bytes_to_come,
+            };
+            10_000 / disk.daily_growth_over(10_000)
+        };
+        let to_come = [None, Some(20_000), Some(9_500), Some(5_000), Some(0)];
+        assert_eq!(to_come.map(days_left), [10, 10, 10, 50, 100]);
     }
 }

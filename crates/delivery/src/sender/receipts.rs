@@ -82,15 +82,15 @@ impl Sender {
         shown.collect()
     }
 
-    /// How many of the courier's best `count` packages are held by fewer than half of its builders.
+    /// How many of the best `count` packages are held by fewer than half of the builders, however those are reached.
     pub fn poorly_held(&self, count: usize, now: Moment) -> usize {
         let best = self
             .parcels
             .values()
             .filter(|parcel| parcel.is_package && !parcel.is_confirmed)
             .take(count);
-        let reach = self.courier.reach;
-        best.filter(|parcel| 2 * self.holding(parcel, reach, now) < reach.count_ones()).count()
+        let all = self.builders.others;
+        best.filter(|parcel| 2 * self.holding(parcel, all, now) < all.count_ones()).count()
     }
 
     /// Tells a parcel's wallet if it has become delivered.

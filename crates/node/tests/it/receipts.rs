@@ -358,6 +358,22 @@ fn a_refusal_ends_when_a_strangers_child_lifts_the_payment_over_the_floor() {
 }
 
 #[test]
+fn a_package_that_the_builders_refuse_is_poorly_held_with_or_without_a_courier() {
+    for has_courier in [true, false] {
+        let mut star = Star::new(1, has_courier);
+        star.rig.hosts[0].settings.pool.min_relay_sat_per_vbyte = ferro_pool::SatRate::whole(20);
+        star.rig.kill(0, 0);
+        star.rig.start(0);
+        run_ms(&mut star.rig, 20_000);
+        for (tx, refusing) in [(payment(0, 50_000), 0), (payment(1, 1_000), 1)] {
+            star.submit(&tx);
+            assert_eq!(star.receipts_after(10_000, &tx), (1 - refusing, refusing));
+            assert_eq!(star.rig.node(star.wallet).poorly_held(10), refusing);
+        }
+    }
+}
+
+#[test]
 fn a_builder_outlives_a_request_with_no_question() {
     let (mut star, tx) = (Star::new(1, false), payment(0, 5_000));
     let request = Request::urgent(1, Body::Questions([].into()));

@@ -1,6 +1,7 @@
 //! Where a node stands in its group.
 
 use ferro_node::{Call, GroupRole, GroupStatus, Node, Reply};
+use ferro_rpc::auth::Role;
 use ferro_rpc::info::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Trouble};
 use ferro_rpc::tls::Certificate;
 
@@ -19,17 +20,18 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "`{node_id, listen, run, committed, network, ready, readable, may_be_stale, \
                  tip: {hash, height, chainwork}, \
-                 max_request_bytes, warnings, unreliable, group: {id, role, term, leader, committed, applied, parked, \
+                 max_request_bytes, warnings, unreliable, read_only, group: {id, role, term, leader, committed, applied, parked, \
                  fit, awaited, members: [{id, linked, lagging, applied}], trouble: {reason, advice}}}`. `unreliable` says why \
-                 wallets cannot count on its records, or is null. `group` is \
+                 wallets cannot count on its records, or is null. `read_only` is whether the caller has that role. `group` is \
                  null on a lone node. `role` is `leader`, `follower`, `candidate`, `recovering` while \
                  the `awaited` members have yet to answer, or `catching-up`. `parked` counts the records \
                  that it offers and that are not in the log yet.",
         plan: |_| {
             Ok(Plan::task(|backend| async move {
                 let (identity, limit) = (backend.identity, backend.requests.limit_bytes());
+                let role = backend.role;
                 let mut info =
-                    backend.node.read(move |node| node_info(node, identity, limit)).await?;
+                    backend.node.read(move |node| node_info(node, identity, limit, role)).await?;
                 info.warnings.extend(backend.certificate.iter().flat_map(Certificate::warnings));
                 Answer::of(info)
             }))
@@ -59,7 +61,12 @@ pub(super) const METHODS: &[Method] = &[
     },
 ];
 
-fn node_info(node: &Node, identity: NodeIdentity, max_request_bytes: usize) -> NodeInfo {
+fn node_info(
+    node: &Node,
+    identity: NodeIdentity,
+    max_request_bytes: usize,
+    caller: Role,
+) -> NodeInfo {
     NodeInfo {
         node_id: identity.id.to_string(),
         listen: identity.listen,
@@ -80,6 +87,7 @@ fn node_info(node: &Node, identity: NodeIdentity, max_request_bytes: usize) -> N
             .next()
             .or(node.incomplete().map(|_| INCOMPLETE))
             .map(String::from),
+        read_only: caller == Role::ReadOnly,
         group: node.group().map(|group| group_info(group, node.saved_stats().parked)),
     }
 }
