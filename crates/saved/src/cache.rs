@@ -269,12 +269,17 @@ impl Cache {
 
     /// Has the next reconciliation keep a record for a while, unless it is here already.
     pub(super) fn rotate_in(&mut self, slot: RecordSlot, catalog: &Catalog, now: Moment) {
-        while self.rotation.is_full() && self.rotation.is_due(now) {
+        while self.rotation.is_full() && self.rotation.due_at() <= now {
             self.departed.extend(self.rotation.end_oldest());
         }
         if self.get(slot).is_none() {
             self.rotation.begin(slot, catalog[slot].disk_bytes, now);
         }
+    }
+
+    /// When a new record that was outranked has had its time.
+    pub(super) fn demote_at(&self) -> Moment {
+        self.leaving.iter().map(Rotation::due_at).fold(Moment::NEVER, Moment::min)
     }
 
     /// Some of a record has left the pool.
@@ -287,7 +292,7 @@ impl Cache {
     /// would keep its transactions in memory meanwhile.
     pub(super) fn demote_departed(&mut self, catalog: &Catalog, now: Moment) {
         for leaving in &mut self.leaving {
-            while let is_due = leaving.is_due(now)
+            while let is_due = leaving.due_at() <= now
                 && (is_due || leaving.is_full())
                 && let Some(slot) = leaving.end_oldest()
             {

@@ -46,9 +46,9 @@ impl Rotation {
         }
     }
 
-    /// Whether the oldest has had its time.
-    pub(super) fn is_due(&self, now: Moment) -> bool {
-        self.order.front().is_some_and(|oldest| oldest.2 <= now)
+    /// When the oldest has had its time.
+    pub(super) fn due_at(&self) -> Moment {
+        self.order.front().map_or(Moment::NEVER, |oldest| oldest.2)
     }
 
     pub(super) fn end_oldest(&mut self) -> Option<RecordSlot> {

@@ -138,7 +138,10 @@ impl Schedule {
             let reconciles_at =
                 work_queue.poll_timeout(reconciler.can_check()).min(ladders.poll_timeout());
             let rechecks_at = self.rechecker.poll_timeout(may_miss).max(cache.rotate_at());
-            reconciles_at.min(rechecks_at).min(self.trimmer.poll_timeout(catalog))
+            reconciles_at
+                .min(rechecks_at)
+                .min(cache.demote_at())
+                .min(self.trimmer.poll_timeout(catalog))
         }
     }
 
