@@ -23,6 +23,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [A ladder waits behind its own node's ladders](own-ladders.md) | A node's ladders bid each other to the top, and no rule of superseding could stop that. |
 | [What a member sends its leader, and what it shows the network](notes-and-restraint.md) | A member's requests take turns behind Raft's messages, and it shows nothing that its group may have ended. |
 | [Stamps and tombstones for armed records and watches](stamped-rows.md) | Armings, watches and their removals have a place in the order of calls, and leave tombstones. |
+| [Suspected bugs and eased checks](suspects.md) | The verdict on each. |
 | [Leads](leads.md) | What the independent tests since 5c6418f6 have seen or read, and left. |
 | [Dialling again](dialling-again.md) | A new link lost its courier's credit, and could not earn more. Credit now belongs to the identity, a pass shows it early, and a slow link is kept until the next is up. |
 | [Fallen floors](fallen-floors.md) | A refused parcel is offered again when the builder reports a floor that it beats, and not only when its turn comes after a block. |
@@ -174,6 +175,10 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Ordering a backup against the calls since a loss](forks.md) | A call that was made after a loss is later than all of the backup. |
 | [A property of ladders that meet](ladder-crowds.md) | A property of several ladders that meet, and what it allows. |
 | [Searches](searches.md) | The last resort of a node whose outbound links lead to no builder. |
+| [Advice in a builder's refusal](advice.md) | A builder's refusal prices a ladder's rung. |
+| [A full relay answers as one with room](full-relays.md) | A full relay goes by what the builders hold. |
+| [Long histories](long-histories.md) | An Electrum history is read in pages, and has no cap. |
+| [A roll call before each climb](roll-call.md) | Whom a member that starts must hear from. |
 | [Simulating a watchtower's group](tower.md) | Armings, watches and late calls in a simulated group, judged by what the builder is shown. |
 | [Whose word raises a ladder](whose-word-raises-a-ladder.md) | Only the builders or the leader's pool may raise one. |
 | [Simulator](simulator.md) | The real node code runs in windows of time, with the same result on any number of threads. |

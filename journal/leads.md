@@ -5,26 +5,35 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 ## Seen, and not traced
 
 - Without a courier, the hostile benchmark's worst p99 was 0.89, 1.25 and 0.38 s, against 0.56, 0.50 and 0.58 s at 5c6418f6. Both slow runs were in the class with one honest peer. [The runs](runs/cost-of-fixes.md) have the rest.
-- A rival is told once for each record and each bump. Twelve bumps of one rival of 90 kB put 204 MB on `/events` for 90 waiting records, against 17 MB at 5c6418f6.
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
 - A waiting payment that was replaced only at the builders stays in view at its relay.
-- In [twelve checked histories](runs/receipts-and-events.md), two ladders were a rung above the checker's bound, and one package was late after a partition.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
 - One ladder of 2,367 was a rung above a checker's bound. In 3 sequences of 97, a lone node and a gateway showed different rungs after a second arming.
-- Seed 10704 of `a_tower_keeps_its_promises` fails, and so do seeds 11363 and 14574 of `twins_offer_the_same`, and 300048 and 200220 of `ferro sim tower`.
+- Seeds 20030 and 20151 of `twins_offer_the_same` fail. In each, a fired record's ancestor is bumped, and only one twin withholds what descends from it. In the first, the other was just restored to an empty disk.
 - A fired ladder that cannot climb lists a stale deadline while its parent is unconfirmed.
-- The storm `droppers` lost three payments at 1,000 nodes with no courier. Its graph left 22 relays with no honest path. It was not compared with 5c6418f6.
-- By courier, the hostile benchmark's worst p99 is now that of the reorganization, and 0.55 to 0.94 s against 0.34 to 0.43.
+- The storm `droppers` lost three payments at 1,000 nodes with no courier. Its graph left 22 relays with no honest path. It was not compared with 5c6418f6. A later run had 20 such relays, and was stopped after 25 minutes of CPU.
+- By courier, the hostile benchmark's worst p99 is now that of the reorganization, and 0.55 to 0.94 s against 0.34 to 0.43. By reading, the likeliest cause is 5ab4f944, which moved the benchmark's own polls into the class of work that also connects blocks. The report's time for the last poll would show that.
+- In `ferro throughput --rate 90000 --seconds 8 --seed 951`, on cores that passed a quarter of that, two of 720,727 transactions never reached a sink. The node had accepted them. Sinks do no pool sync, which may be why.
 
 ## Checks and promises to make strict
 
-- The property of ladders excuses [an open bug](bugs/unseen-bystander-raises-a-ladder.md) after any restart with a stranger's transaction under a version 3 root. It also lets any rival excuse a climb of any ladder, with or without a reorganization.
 
 ## Read only
 
 - A first submission while a heavy twin is confirmed saves the heavy witness.
 - Strangers' submissions share one line with wallets' `sendrawtransaction`, and one that hangs up gives back its place while its call stays queued.
 - During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
-- The Electrum server reports a broadcast that timed out as -28.
 - A builder that is cut off gives final refusals that a newer block could lift.
-- A carried parcel has no joints, so without a courier two children of a confirmed parent cannot pay for each other.
+
+## Found since 063c7cb4
+
+- Seeds 20030 and 20151 of `twins_offer_the_same` fail, and so does 22854 of `a_tower_keeps_its_promises`.
+- A record of 5c6418f6 whose signature script ends in a small number opens whole, and is never offered.
+- A member of 063c7cb4, which was no release, stops at the first repeat that a later leader logs.
+- With `group/` deleted at every member, no leader comes, and `resumegroup` is refused. 5c6418f6 does the same.
+- One random ladder of 3,300 took rung 7 where 5 would do, with three builders and no courier.
+- A lagging member showed an armed ladder's top rung two blocks early.
+- In an overloaded `ferro throughput`, 2 of 720,727 transactions reached no sink.
+- `a_paused_peer_is_dropped_and_linked_again_when_it_resumes` timed out once, and passed 26 times since.
+- A file that is named `rulings` in the data directory stops the start.
+- Three checks are wider than they need be. The model of restores accepts either outcome in [two situations](forks.md). `restarted_builder_has_its_peers_pools_before_it_makes_a_block` waits until the relay has the payments, which hides a miss in 9 of 24 tries. The tower's model and simulator excuse arrivals after a rise of the floor, and any refusal whose only conflict is the trigger.

@@ -29,15 +29,20 @@ Each of these fixes was undone in turn, in today's code. The scenario was not ru
 
 Seeds 1 to 160 found [a refill that revived a disarmed record](bugs/refilled-member-revives-a-disarmed-record.md) (10), [an `abandonarmed` that acted twice](bugs/abandonarmed-ends-a-later-arming.md) (54), and a search that did not end (120). Seeds 100000 to 100422 found [a firing that stayed parked](bugs/later-arming-stays-parked.md), twice.
 
-Seeds 200000 to 200274 found [a late batch that undid a later call](bugs/late-batch-abandons-a-later-submission.md) (200188). **Seed 200220 failed too, and is not traced.** Five armings that had got -20 were in no listing of the mended group, and were saved and shown once all nodes had restarted. A call in doubt may take effect late, but nothing should still have held those.
+Seeds 200000 to 200274 found [a late batch that undid a later call](bugs/late-batch-abandons-a-later-submission.md) (200188).
 
-After the last fix, 236 seeds from 300000 ran, and these failed, untraced: 300003 300018 300048. The goal was 5,000. Each seed draws three or five members, and takes 1.8 s in a debug build.
+Later runs had these failures. Each seed draws three or five members, and takes 1.8 s in a debug build.
 
-| Seed | What it shows |
-|---|---|
-| 300003 | An armed record was gone after an abandonment in doubt, and was back two seconds later. |
-| 300018 | An arming that had got -20 took effect after a later, acknowledged `abandonpackage`, and the builder was shown it. |
-| 300048 | The mended group did not come to rest, and a member had no leader. |
+| Seeds | Whose fault | What happened |
+|---|---|---|
+| 300018, 300003 | The group's | [An arming and a firing passed an abandonment](bugs/arming-in-doubt-lands-out-of-order.md). |
+| 300048, 400160 | The group's | [A leader filled a link with one append](bugs/leader-floods-a-member-with-one-append.md). |
+| 200220, and probably 400768 | The judge's | Armings in doubt still waited at a distant leader when the last listings were taken. The judge now wants every request answered first. |
+| 500008 and seven more | The judge's | That new rule took a host that had restarted twice while frozen for one run. |
+| 500292 | The judge's | A member was 11 blocks behind a builder that made 16 a second. It now gets time after the last. |
+| 502173 | The judge's | A reorganization had pooled a channel's conflict, which rightly refused its record. |
+
+About 1,370 seeds from 500000, 501000 and 502000 ran after the fixes, and only those of the last three rows failed. The goal was 5,000.
 
 ## Calls in doubt left the search
 
@@ -52,4 +57,3 @@ The glue was read against the crate's guide and the contract of `RawNode`, and n
 - The routers are a copy of the gateway's rules, and not the gateway. Nothing calls `resumegroup`.
 - A member that is behind and has run for 1.5 s may show anything. The judge does not ask whether it heard one that knew better.
 - The fault test of real processes has the stricter model, and none of the new calls.
-- Two failed reads that passed for absence were fixed by reading: that of a parked bump, and that of a firing whose row is abandoned. Neither has a test of its own.

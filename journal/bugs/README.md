@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-545 of 575 are fixed, and 9 are physical limits.
+626 of 651 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -17,7 +17,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [abandoned-bump-takes-a-live-records-parent](abandoned-bump-takes-a-live-records-parent.md) | 1 | lost data | fixed |
 | [armed-justice-is-dropped-for-an-older-payment](armed-justice-is-dropped-for-an-older-payment.md) | 1 | lost data | fixed |
 | [arming-again-after-firing-is-dropped](arming-again-after-firing-is-dropped.md) | 1 | lost data | fixed |
-| [arming-in-doubt-lands-out-of-order](arming-in-doubt-lands-out-of-order.md) | 1 | lost data | **open** |
+| [arming-in-doubt-lands-out-of-order](arming-in-doubt-lands-out-of-order.md) | 1 | lost data | fixed |
 | [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | fixed |
 | [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | fixed |
 | [backup-omits-large-records](backup-omits-large-records.md) | 1 | lost data | fixed |
@@ -35,17 +35,18 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [first-restore-shuts-out-the-rest](first-restore-shuts-out-the-rest.md) | 1 | lost data | fixed |
 | [group-on-old-disks-overrules-its-backup](group-on-old-disks-overrules-its-backup.md) | 1 | lost data, broken promise | fixed |
 | [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | fixed |
+| [group-undoes-its-stand-ins-calls](group-undoes-its-stand-ins-calls.md) | 1 | lost data | **open** |
 | [ladder-armed-for-a-timelock-is-already-late](ladder-armed-for-a-timelock-is-already-late.md) | 1 | lost data | fixed |
 | [ladder-in-doubt-ends-its-acknowledged-bump](ladder-in-doubt-ends-its-acknowledged-bump.md) | 1 | lost data | fixed |
 | [late-batch-abandons-a-later-submission](late-batch-abandons-a-later-submission.md) | 1 | lost data | fixed |
 | [late-call-undoes-a-new-deadline](late-call-undoes-a-new-deadline.md) | 1 | lost data, crash or hang | fixed |
 | [late-call-with-another-fee-coin-takes-effect](late-call-with-another-fee-coin-takes-effect.md) | 1 | lost data | fixed |
 | [late-removal-undoes-a-later-arming-or-watch](late-removal-undoes-a-later-arming-or-watch.md) | 1 | lost data | fixed |
-| [later-backup-leaves-a-bumped-armed-ladder-live](later-backup-leaves-a-bumped-armed-ladder-live.md) | 1 | lost data | **open** |
+| [later-backup-leaves-a-bumped-armed-ladder-live](later-backup-leaves-a-bumped-armed-ladder-live.md) | 1 | lost data | fixed |
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
-| [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | **open** |
+| [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | fixed |
 | [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | fixed |
 | [old-tombstone-ends-a-later-arming](old-tombstone-ends-a-later-arming.md) | 1 | lost data | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
@@ -53,6 +54,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-failed-read-stops-a-member-in-silence](one-failed-read-stops-a-member-in-silence.md) | 1 | lost data, wrong answer, crash or hang | fixed |
 | [one-members-disk-revives-a-disarmed-record](one-members-disk-revives-a-disarmed-record.md) | 1 | lost data, crash or hang | fixed |
 | [overlapping-backups-destroy-the-backup](overlapping-backups-destroy-the-backup.md) | 1 | lost data | fixed |
+| [package-sent-again-ends-a-restored-arming](package-sent-again-ends-a-restored-arming.md) | 1 | lost data | fixed |
 | [parked-remainder-outlives-its-abandonment](parked-remainder-outlives-its-abandonment.md) | 1 | lost data | fixed |
 | [payment-to-taproot-is-burnt](payment-to-taproot-is-burnt.md) | 1 | lost data | fixed |
 | [recalled-file-revives-a-disarmed-record](recalled-file-revives-a-disarmed-record.md) | 1 | lost data | fixed |
@@ -67,10 +69,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
 | [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | fixed |
-| [restored-abandoned-copy-ends-a-later-arming](restored-abandoned-copy-ends-a-later-arming.md) | 1 | lost data | **open** |
-| [restored-fee-coin-payment-ends-a-fired-justice](restored-fee-coin-payment-ends-a-fired-justice.md) | 1 | lost data | **open** |
+| [restored-abandoned-copy-ends-a-later-arming](restored-abandoned-copy-ends-a-later-arming.md) | 1 | lost data | fixed |
+| [restored-fee-coin-payment-ends-a-fired-justice](restored-fee-coin-payment-ends-a-fired-justice.md) | 1 | lost data | fixed |
 | [returning-member-pays-an-ended-ladder](returning-member-pays-an-ended-ladder.md) | 1 | lost data | fixed |
 | [runs-vouch-for-an-older-store](runs-vouch-for-an-older-store.md) | 1 | lost data | fixed |
+| [second-restore-misses-the-fork](second-restore-misses-the-fork.md) | 1 | lost data | fixed |
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
 | [sole-survivor-never-fires-its-last-arming](sole-survivor-never-fires-its-last-arming.md) | 1 | lost data | fixed |
@@ -100,6 +103,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |
 | [repeat-resets-a-lone-builders-limit](repeat-resets-a-lone-builders-limit.md) | 1 | security | fixed |
 | [replaced-waiting-payment-stays-in-view](replaced-waiting-payment-stays-in-view.md) | 1 | wrong answer, security | fixed |
+| [replaced-waiting-record-still-pins](replaced-waiting-record-still-pins.md) | 1 | security, broken promise | fixed |
 | [rungs-readable-by-all](rungs-readable-by-all.md) | 1 | security | fixed |
 | [second-rival-is-never-told](second-rival-is-never-told.md) | 1 | security, broken promise | fixed |
 | [short-batches-swell-a-hundredfold](short-batches-swell-a-hundredfold.md) | 1 | security, crash or hang | fixed |
@@ -109,12 +113,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [swapped-witness-gets-honest-nodes-banned](swapped-witness-gets-honest-nodes-banned.md) | 1 | security | fixed |
 | [undone-family-stalls-the-node](undone-family-stalls-the-node.md) | 1 | crash or hang, security | fixed |
 | [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | fixed |
+| [waiting-child-of-a-hidden-parent-stops-the-electrum-index](waiting-child-of-a-hidden-parent-stops-the-electrum-index.md) | 1 | security, crash or hang | fixed |
 | [waiting-record-is-replaced-for-nothing](waiting-record-is-replaced-for-nothing.md) | 1 | security, broken promise | fixed |
 | [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
 | [copies-ended-apart-come-back-together](copies-ended-apart-come-back-together.md) | 1 | wrong answer | fixed |
 | [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [cut-off-node-hears-of-no-ending](cut-off-node-hears-of-no-ending.md) | 1 | wrong answer | fixed |
 | [cut-off-node-outbids-its-wallet](cut-off-node-outbids-its-wallet.md) | 1 | wrong answer | fixed |
+| [emptied-directory-passes-for-a-new-node](emptied-directory-passes-for-a-new-node.md) | 1 | wrong answer | fixed |
 | [error-27-saves-a-record](error-27-saves-a-record.md) | 1 | wrong answer | fixed |
 | [event-stream-loses-a-ladder](event-stream-loses-a-ladder.md) | 1 | wrong answer | fixed |
 | [fast-clock-keeps-an-armed-ladder-from-its-bump](fast-clock-keeps-an-armed-ladder-from-its-bump.md) | 1 | wrong answer | fixed |
@@ -129,6 +135,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [late-member-revives-a-disarmed-record](late-member-revives-a-disarmed-record.md) | 1 | wrong answer | fixed |
 | [lock-released-before-the-last-write](lock-released-before-the-last-write.md) | 1 | wrong answer | fixed |
 | [new-disk-climbs-a-stale-ladder](new-disk-climbs-a-stale-ladder.md) | 1 | wrong answer | fixed |
+| [new-network-flag-forks](new-network-flag-forks.md) | 1 | wrong answer | fixed |
 | [overtaken-call-gets-a-short-bump-acknowledged](overtaken-call-gets-a-short-bump-acknowledged.md) | 1 | wrong answer | fixed |
 | [paused-leader-denies-an-acknowledged-package](paused-leader-denies-an-acknowledged-package.md) | 1 | wrong answer | fixed |
 | [peerless-node-overrules-two-refusals](peerless-node-overrules-two-refusals.md) | 1 | wrong answer | fixed |
@@ -139,9 +146,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [refusals-beyond-the-cap-stop-a-ladder](refusals-beyond-the-cap-stop-a-ladder.md) | 1 | wrong answer | fixed |
 | [replaced-ladder-outlives-its-bump](replaced-ladder-outlives-its-bump.md) | 1 | wrong answer | fixed |
 | [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
+| [replaced-payment-reads-as-its-parent](replaced-payment-reads-as-its-parent.md) | 1 | wrong answer | fixed |
 | [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [salvage-revives-a-ladder-for-good](salvage-revives-a-ladder-for-good.md) | 1 | wrong answer | fixed |
 | [second-gateway-releases-a-cut-off-node](second-gateway-releases-a-cut-off-node.md) | 1 | wrong answer | fixed |
+| [sole-builder-answers-after-12-seconds](sole-builder-answers-after-12-seconds.md) | 1 | wrong answer | fixed |
 | [tip-dips-in-a-large-reorganization](tip-dips-in-a-large-reorganization.md) | 1 | wrong answer | fixed |
 | [unheard-builders-set-the-going-price](unheard-builders-set-the-going-price.md) | 1 | wrong answer | fixed |
 | [unproven-price-raises-a-submitted-ladder](unproven-price-raises-a-submitted-ladder.md) | 1 | wrong answer | fixed |
@@ -151,6 +160,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [wrong-status-says-it-is-sure](wrong-status-says-it-is-sure.md) | 1 | wrong answer | fixed |
 | [zeroed-salt-empties-every-history](zeroed-salt-empties-every-history.md) | 1 | wrong answer | fixed |
 | [fresh-snapshots-hold-each-other-back](fresh-snapshots-hold-each-other-back.md) | 1 | crash or hang | fixed |
+| [large-ladder-stops-a-group](large-ladder-stops-a-group.md) | 1 | crash or hang | fixed |
 | [long-polls-stop-rescues](long-polls-stop-rescues.md) | 1 | crash or hang, broken promise | fixed |
 | [many-firings-stop-all-commits](many-firings-stop-all-commits.md) | 1 | crash or hang | fixed |
 | [one-call-hangs-the-node](one-call-hangs-the-node.md) | 1 | crash or hang | fixed |
@@ -173,16 +183,20 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [full-relay-makes-each-ladder-outbid-the-last](full-relay-makes-each-ladder-outbid-the-last.md) | 1 | broken promise | fixed |
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
 | [justices-bid-against-each-other](justices-bid-against-each-other.md) | 1 | broken promise | fixed |
+| [ladder-outbids-its-lost-bump](ladder-outbids-its-lost-bump.md) | 1 | broken promise | fixed |
 | [ladder-with-an-added-coin-is-not-superseded](ladder-with-an-added-coin-is-not-superseded.md) | 1 | broken promise | fixed |
 | [late-builder-raises-a-ladder](late-builder-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [late-follower-parks-a-dear-rung](late-follower-parks-a-dear-rung.md) | 1 | broken promise | fixed |
 | [late-follower-raises-a-ladder](late-follower-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [later-backup-leaves-a-superseded-payment-live](later-backup-leaves-a-superseded-payment-live.md) | 1 | broken promise | fixed |
 | [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |
-| [leaders-ladder-outbids-a-followers-parked-bump](leaders-ladder-outbids-a-followers-parked-bump.md) | 1 | broken promise | **open** |
+| [leaders-ladder-outbids-a-followers-parked-bump](leaders-ladder-outbids-a-followers-parked-bump.md) | 1 | broken promise | fixed |
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
+| [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
+| [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
+| [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [arming-a-saved-package-ends-a-later-ladder](arming-a-saved-package-ends-a-later-ladder.md) | 2 | lost data | fixed |
@@ -196,6 +210,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rewrite-drops-confirmed-ancestors](rewrite-drops-confirmed-ancestors.md) | 2 | lost data | fixed |
 | [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
 | [stale-group-log-undoes-abandonments](stale-group-log-undoes-abandonments.md) | 2 | lost data | fixed |
+| [two-bad-disks-vouch-for-each-other](two-bad-disks-vouch-for-each-other.md) | 2 | lost data | fixed |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
 | [calls-without-a-turn-hold-up-a-rescue](calls-without-a-turn-hold-up-a-rescue.md) | 2 | security, broken promise | fixed |
 | [crowds-in-turn-pass-a-cap-on-memory](crowds-in-turn-pass-a-cap-on-memory.md) | 2 | security, crash or hang | fixed |
@@ -203,9 +218,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [empty-requests-slow-a-snapshot](empty-requests-slow-a-snapshot.md) | 2 | security | fixed |
 | [gateway-health-shows-a-password](gateway-health-shows-a-password.md) | 2 | security | fixed |
 | [genesis-coin-stops-ldk](genesis-coin-stops-ldk.md) | 2 | security | **open** |
+| [long-history-stops-ldk](long-history-stops-ldk.md) | 2 | security | fixed |
 | [long-polls-use-up-the-open-files](long-polls-use-up-the-open-files.md) | 2 | security, broken promise | fixed |
 | [old-offer-keeps-a-relay-on-an-undone-branch](old-offer-keeps-a-relay-on-an-undone-branch.md) | 2 | security, crash or hang | fixed |
 | [one-pin-starves-all-repeats](one-pin-starves-all-repeats.md) | 2 | broken promise, security | fixed |
+| [one-rival-overflows-the-events](one-rival-overflows-the-events.md) | 2 | security, broken promise | fixed |
 | [pleas-have-the-chain-fetched-for-nothing](pleas-have-the-chain-fetched-for-nothing.md) | 2 | security | fixed |
 | [pruned-relay-is-made-to-start-over](pruned-relay-is-made-to-start-over.md) | 2 | crash or hang, security | fixed |
 | [resending-shows-a-payments-source](resending-shows-a-payments-source.md) | 2 | security | fixed |
@@ -220,6 +237,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [bump-misses-a-package-in-doubt](bump-misses-a-package-in-doubt.md) | 2 | wrong answer | fixed |
 | [bumped-payment-comes-back](bumped-payment-comes-back.md) | 2 | wrong answer | fixed |
 | [buried-record-keeps-a-group-from-forming](buried-record-keeps-a-group-from-forming.md) | 2 | wrong answer, crash or hang | fixed |
+| [cheap-child-keeps-its-bump-out-of-view](cheap-child-keeps-its-bump-out-of-view.md) | 2 | wrong answer | fixed |
 | [cheaper-bump-passes-after-a-start](cheaper-bump-passes-after-a-start.md) | 2 | wrong answer | fixed |
 | [child-is-judged-without-its-uncles](child-is-judged-without-its-uncles.md) | 2 | wrong answer | fixed |
 | [child-of-a-just-evicted-parent-is-refused](child-of-a-just-evicted-parent-is-refused.md) | 2 | wrong answer | fixed |
@@ -236,17 +254,22 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
+| [electrum-denies-a-broadcast-in-doubt](electrum-denies-a-broadcast-in-doubt.md) | 2 | wrong answer | fixed |
 | [estimate-paid-by-weight-is-refused](estimate-paid-by-weight-is-refused.md) | 2 | wrong answer | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
 | [forming-a-group-clears-a-loss](forming-a-group-clears-a-loss.md) | 2 | wrong answer | fixed |
 | [full-armed-quota-raises-no-alarm](full-armed-quota-raises-no-alarm.md) | 2 | wrong answer | fixed |
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
+| [full-relay-forgets-an-unanswered-payment](full-relay-forgets-an-unanswered-payment.md) | 2 | wrong answer | **open** |
+| [full-relay-quotes-a-bump-too-low](full-relay-quotes-a-bump-too-low.md) | 2 | wrong answer | fixed |
+| [full-relay-shows-an-evicted-sibling](full-relay-shows-an-evicted-sibling.md) | 2 | wrong answer | **open** |
 | [gateway-batch-runs-out-of-order](gateway-batch-runs-out-of-order.md) | 2 | wrong answer | fixed |
 | [gateway-believes-a-lone-stranger](gateway-believes-a-lone-stranger.md) | 2 | wrong answer | fixed |
 | [gateway-counts-a-failed-disk-as-a-copy](gateway-counts-a-failed-disk-as-a-copy.md) | 2 | wrong answer | fixed |
 | [gateway-denies-a-block-that-one-node-has](gateway-denies-a-block-that-one-node-has.md) | 2 | wrong answer | fixed |
 | [gateway-drops-and-repeats-events](gateway-drops-and-repeats-events.md) | 2 | wrong answer | fixed |
 | [gateway-ends-on-a-late-members-event](gateway-ends-on-a-late-members-event.md) | 2 | wrong answer | fixed |
+| [gateway-forgets-a-parent-with-dust](gateway-forgets-a-parent-with-dust.md) | 2 | wrong answer | fixed |
 | [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [group-refuses-what-its-test-allows](group-refuses-what-its-test-allows.md) | 2 | wrong answer | fixed |
@@ -256,12 +279,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [hearsay-is-forgotten](hearsay-is-forgotten.md) | 2 | wrong answer | fixed |
 | [hung-disk-is-healthy](hung-disk-is-healthy.md) | 2 | wrong answer | fixed |
 | [island-makes-a-status-sure](island-makes-a-status-sure.md) | 2 | wrong answer | fixed |
+| [known-bump-supersedes-nothing-in-a-restore](known-bump-supersedes-nothing-in-a-restore.md) | 2 | wrong answer | fixed |
 | [lack-of-descriptors-passes-for-damage](lack-of-descriptors-passes-for-damage.md) | 2 | wrong answer | fixed |
 | [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
 | [late-leaders-repeat-confirms-the-wrong-rung](late-leaders-repeat-confirms-the-wrong-rung.md) | 2 | wrong answer | fixed |
 | [ldk-example-skips-blocks](ldk-example-skips-blocks.md) | 2 | wrong answer | fixed |
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
 | [losing-branch-is-heard](losing-branch-is-heard.md) | 2 | wrong answer | fixed |
+| [lost-chain-forgets-a-ruling](lost-chain-forgets-a-ruling.md) | 2 | wrong answer | fixed |
 | [near-node-that-refused-answers-first](near-node-that-refused-answers-first.md) | 2 | wrong answer | fixed |
 | [node-on-an-island-hides-a-rival](node-on-an-island-hides-a-rival.md) | 2 | wrong answer | fixed |
 | [node-that-lacks-a-rival-overrules-a-refusal](node-that-lacks-a-rival-overrules-a-refusal.md) | 2 | wrong answer | fixed |
@@ -290,6 +315,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
 | [snapshot-forgets-what-blocks-cost](snapshot-forgets-what-blocks-cost.md) | 2 | wrong answer | fixed |
 | [snapshot-hides-an-outputs-spender](snapshot-hides-an-outputs-spender.md) | 2 | wrong answer | fixed |
+| [snapshot-reopens-a-conflicted-record](snapshot-reopens-a-conflicted-record.md) | 2 | wrong answer | fixed |
+| [sole-builder-ignores-its-own-witness](sole-builder-ignores-its-own-witness.md) | 2 | wrong answer | fixed |
 | [spare-certificate-fails-a-sound-node](spare-certificate-fails-a-sound-node.md) | 2 | wrong answer | fixed |
 | [spend-confirms-between-two-pages](spend-confirms-between-two-pages.md) | 2 | wrong answer | fixed |
 | [stale-relay-refuses-for-confirmed-dust](stale-relay-refuses-for-confirmed-dust.md) | 2 | wrong answer | fixed |
@@ -300,6 +327,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unused-quota-of-zero-fails-health](unused-quota-of-zero-fails-health.md) | 2 | wrong answer | fixed |
 | [waiting-remainder-says-no-builder-holds-it](waiting-remainder-says-no-builder-holds-it.md) | 2 | wrong answer | fixed |
 | [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
+| [wiped-node-answers-an-old-cursor](wiped-node-answers-an-old-cursor.md) | 2 | wrong answer | fixed |
+| [woken-relay-reads-after-two-seconds](woken-relay-reads-after-two-seconds.md) | 2 | wrong answer | fixed |
 | [bad-sector-in-the-group-log-stops-a-member](bad-sector-in-the-group-log-stops-a-member.md) | 2 | crash or hang | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
@@ -311,6 +340,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [former-leader-keeps-a-call-parked](former-leader-keeps-a-call-parked.md) | 2 | crash or hang | fixed |
 | [gateway-that-loses-only-the-leader-stops](gateway-that-loses-only-the-leader-stops.md) | 2 | crash or hang | fixed |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
+| [leader-floods-a-member-with-one-append](leader-floods-a-member-with-one-append.md) | 2 | crash or hang | fixed |
 | [longest-log-on-a-full-disk-stops-the-group](longest-log-on-a-full-disk-stops-the-group.md) | 2 | crash or hang | fixed |
 | [lost-blocks-stop-the-builders](lost-blocks-stop-the-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [never-turns-to-a-good-source](never-turns-to-a-good-source.md) | 2 | crash or hang | fixed |
@@ -324,36 +354,48 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
 | [unread-templates-are-not-counted](unread-templates-are-not-counted.md) | 2 | crash or hang | fixed |
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
+| [abandoned-dial-silences-a-lane](abandoned-dial-silences-a-lane.md) | 2 | broken promise | fixed |
 | [adopted-ladder-waits-behind-what-it-bumps](adopted-ladder-waits-behind-what-it-bumps.md) | 2 | broken promise | fixed |
 | [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | fixed |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
-| [batchs-earlier-ladder-outbids-its-bump](batchs-earlier-ladder-outbids-its-bump.md) | 2 | broken promise | **open** |
+| [batchs-earlier-ladder-outbids-its-bump](batchs-earlier-ladder-outbids-its-bump.md) | 2 | broken promise | fixed |
 | [block-readers-stop-the-electrum-index](block-readers-stop-the-electrum-index.md) | 2 | broken promise | fixed |
 | [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | fixed |
 | [builder-refuses-itself](builder-refuses-itself.md) | 2 | broken promise | fixed |
 | [builder-that-was-away-gives-no-quote](builder-that-was-away-gives-no-quote.md) | 2 | broken promise | fixed |
-| [carrier-drops-children-of-a-confirmed-member](carrier-drops-children-of-a-confirmed-member.md) | 2 | broken promise | **open** |
+| [burst-behind-many-waiting-records-is-not-sent](burst-behind-many-waiting-records-is-not-sent.md) | 2 | broken promise | fixed |
+| [carrier-drops-children-of-a-confirmed-member](carrier-drops-children-of-a-confirmed-member.md) | 2 | broken promise | fixed |
 | [childs-record-offers-a-beaten-payment](childs-record-offers-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | fixed |
+| [cut-off-builder-raises-no-alert](cut-off-builder-raises-no-alert.md) | 2 | broken promise | fixed |
+| [damage-freezes-every-ladder](damage-freezes-every-ladder.md) | 2 | broken promise | fixed |
+| [disarmings-keep-firings-out-of-the-log](disarmings-keep-firings-out-of-the-log.md) | 2 | broken promise | fixed |
 | [distant-members-split-the-vote](distant-members-split-the-vote.md) | 2 | broken promise | fixed |
 | [documents-say-what-is-untrue](documents-say-what-is-untrue.md) | 2 | broken promise | fixed |
 | [electrum-broadcasts-one-at-a-time](electrum-broadcasts-one-at-a-time.md) | 2 | broken promise | fixed |
 | [electrum-retries-a-parent-for-four-seconds](electrum-retries-a-parent-for-four-seconds.md) | 2 | broken promise | fixed |
 | [evicted-courier-stays-away](evicted-courier-stays-away.md) | 2 | broken promise | fixed |
 | [fallen-floor-is-not-refilled](fallen-floor-is-not-refilled.md) | 2 | broken promise | fixed |
+| [few-receipts-alert-needs-a-courier](few-receipts-alert-needs-a-courier.md) | 2 | broken promise | fixed |
 | [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
 | [follower-pays-a-ladder-that-its-log-has-ended](follower-pays-a-ladder-that-its-log-has-ended.md) | 2 | broken promise | fixed |
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
 | [full-disk-of-the-first-judge-stops-acknowledgements](full-disk-of-the-first-judge-stops-acknowledgements.md) | 2 | broken promise | fixed |
+| [full-relays-ladder-climbs-over-its-own-change](full-relays-ladder-climbs-over-its-own-change.md) | 2 | broken promise | fixed |
 | [gateway-drops-the-events-of-an-election](gateway-drops-the-events-of-an-election.md) | 2 | broken promise | fixed |
 | [gateway-without-a-stream-is-silent](gateway-without-a-stream-is-silent.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
+| [held-ladder-is-spared-for-a-local-rule](held-ladder-is-spared-for-a-local-rule.md) | 2 | broken promise | fixed |
+| [honest-nodes-swell-a-flood](honest-nodes-swell-a-flood.md) | 2 | broken promise | fixed |
 | [idle-connections-keep-a-rescue-out](idle-connections-keep-a-rescue-out.md) | 2 | broken promise | fixed |
+| [import-outranks-a-groups-call](import-outranks-a-groups-call.md) | 2 | broken promise | fixed |
 | [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
 | [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | fixed |
 | [junk-starves-a-link-off-the-routes](junk-starves-a-link-off-the-routes.md) | 2 | broken promise | fixed |
+| [junked-rescues-never-pass-a-full-builder](junked-rescues-never-pass-a-full-builder.md) | 2 | broken promise | **open** |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
 | [ladder-waits-for-one-that-no-builder-holds](ladder-waits-for-one-that-no-builder-holds.md) | 2 | broken promise | fixed |
+| [large-parcel-stops-at-a-refusing-builder](large-parcel-stops-at-a-refusing-builder.md) | 2 | broken promise | fixed |
 | [large-transactions-hold-up-a-block](large-transactions-hold-up-a-block.md) | 2 | broken promise | fixed |
 | [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
 | [later-arming-stays-parked](later-arming-stays-parked.md) | 2 | broken promise | fixed |
@@ -367,23 +409,28 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
-| [package-of-over-64-with-ancestors-is-never-sent-again](package-of-over-64-with-ancestors-is-never-sent-again.md) | 2 | broken promise | **open** |
+| [package-of-over-64-with-ancestors-is-never-sent-again](package-of-over-64-with-ancestors-is-never-sent-again.md) | 2 | broken promise | fixed |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | fixed |
 | [payment-misses-an-unheard-builder](payment-misses-an-unheard-builder.md) | 2 | broken promise | fixed |
 | [payments-have-no-receipt-events](payments-have-no-receipt-events.md) | 2 | broken promise | fixed |
 | [payments-trickle-back-through-carriers](payments-trickle-back-through-carriers.md) | 2 | broken promise | fixed |
 | [receipts-lag-through-carriers](receipts-lag-through-carriers.md) | 2 | broken promise | fixed |
 | [renewal-that-leaves-its-authority-is-taken](renewal-that-leaves-its-authority-is-taken.md) | 2 | broken promise | fixed |
+| [repeat-hides-a-beaten-payment](repeat-hides-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [repeat-hides-a-remainder-from-its-abandonment](repeat-hides-a-remainder-from-its-abandonment.md) | 2 | broken promise | fixed |
 | [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
 | [reserve-saves-no-fee-bump](reserve-saves-no-fee-bump.md) | 2 | broken promise | fixed |
+| [restore-completes-no-group](restore-completes-no-group.md) | 2 | broken promise | fixed |
 | [returning-follower-deposes-a-distant-leader](returning-follower-deposes-a-distant-leader.md) | 2 | broken promise | fixed |
+| [rival-of-a-side-member-stops-a-ladder](rival-of-a-side-member-stops-a-ladder.md) | 2 | broken promise | fixed |
 | [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
 | [rush-under-attack-makes-payments-late](rush-under-attack-makes-payments-late.md) | 2 | broken promise | fixed |
-| [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | **open** |
+| [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | fixed |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
-| [squeezed-builder-recovers-slowly](squeezed-builder-recovers-slowly.md) | 2 | broken promise | **open** |
+| [snapshot-hides-a-missed-close](snapshot-hides-a-missed-close.md) | 2 | broken promise | **open** |
+| [squeezed-builder-recovers-slowly](squeezed-builder-recovers-slowly.md) | 2 | broken promise | fixed |
+| [starting-node-withholds-fired-justices](starting-node-withholds-fired-justices.md) | 2 | broken promise | fixed |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | fixed |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [tombstones-use-up-the-reserve](tombstones-use-up-the-reserve.md) | 2 | broken promise | fixed |
@@ -393,6 +440,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
 | [wide-pin-takes-a-ladder-to-the-top](wide-pin-takes-a-ladder-to-the-top.md) | 2 | broken promise | fixed |
 | [young-undone-chain-waits](young-undone-chain-waits.md) | 2 | broken promise | fixed |
+| [backup-deletes-anothers-draft](backup-deletes-anothers-draft.md) | 3 | lost data | fixed |
+| [bad-reserve-page](bad-reserve-page.md) | 3 | lost data | fixed |
 | [copied-segments-are-not-synced](copied-segments-are-not-synced.md) | 3 | lost data | fixed |
 | [damaged-coins-cost-every-block](damaged-coins-cost-every-block.md) | 3 | lost data, wrong answer | fixed |
 | [huge-undone-family-is-not-exported](huge-undone-family-is-not-exported.md) | 3 | lost data | fixed |
@@ -400,9 +449,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lost-bump-leaves-nothing-offered](lost-bump-leaves-nothing-offered.md) | 3 | lost data | limit |
 | [member-ignores-a-restarted-members-log](member-ignores-a-restarted-members-log.md) | 3 | lost data | fixed |
 | [old-resumption-makes-a-lost-log-look-diverged](old-resumption-makes-a-lost-log-look-diverged.md) | 3 | lost data | fixed |
+| [resumed-snapshot-skips-recovery](resumed-snapshot-skips-recovery.md) | 3 | lost data | fixed |
 | [salvage-believes-a-forged-record](salvage-believes-a-forged-record.md) | 3 | lost data, security | fixed |
+| [shared-ancestor-takes-a-used-key](shared-ancestor-takes-a-used-key.md) | 3 | lost data | fixed |
 | [zeroed-sectors-go-unseen](zeroed-sectors-go-unseen.md) | 3 | lost data | limit |
 | [chained-payment-is-not-hidden](chained-payment-is-not-hidden.md) | 3 | security | fixed |
+| [electrum-passes-its-memory-bound](electrum-passes-its-memory-bound.md) | 3 | security | fixed |
 | [ended-records-have-no-quota](ended-records-have-no-quota.md) | 3 | crash or hang, security | fixed |
 | [far-branches-pile-up](far-branches-pile-up.md) | 3 | security | fixed |
 | [free-parents-part-a-parent-from-its-child](free-parents-part-a-parent-from-its-child.md) | 3 | security, broken promise | fixed |
@@ -410,7 +462,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [stranger-silences-a-plea](stranger-silences-a-plea.md) | 3 | security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | fixed |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
-| [backup-at-a-bump-offers-the-beaten-parent](backup-at-a-bump-offers-the-beaten-parent.md) | 3 | wrong answer | **open** |
+| [backup-at-a-bump-offers-the-beaten-parent](backup-at-a-bump-offers-the-beaten-parent.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
 | [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | fixed |
 | [builder-above-its-floor-is-not-asked](builder-above-its-floor-is-not-asked.md) | 3 | wrong answer | fixed |
@@ -418,20 +470,25 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [builders-that-meet-only-at-relays](builders-that-meet-only-at-relays.md) | 3 | wrong answer | fixed |
 | [call-that-was-not-run-counts-as-refused](call-that-was-not-run-counts-as-refused.md) | 3 | wrong answer | fixed |
 | [cheaper-bump-passes-after-a-reorganization](cheaper-bump-passes-after-a-reorganization.md) | 3 | wrong answer | fixed |
+| [clock-orders-two-armings](clock-orders-two-armings.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-large-ancestor-goes-unseen](conflict-of-a-large-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-pruned-parent-goes-unseen](conflict-of-a-pruned-parent-goes-unseen.md) | 3 | wrong answer | fixed |
 | [cut-off-node-answers-from-its-old-tip](cut-off-node-answers-from-its-old-tip.md) | 3 | wrong answer | fixed |
 | [dearer-record-is-forgotten](dearer-record-is-forgotten.md) | 3 | wrong answer | fixed |
+| [deep-spender-is-not-named](deep-spender-is-not-named.md) | 3 | wrong answer | fixed |
 | [descendant-spoils-a-quote](descendant-spoils-a-quote.md) | 3 | wrong answer | fixed |
+| [disk-forecast-misses-a-filling-chain](disk-forecast-misses-a-filling-chain.md) | 3 | wrong answer | fixed |
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | fixed |
 | [emptied-source-counts-as-a-refill](emptied-source-counts-as-a-refill.md) | 3 | wrong answer | fixed |
 | [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | limit |
 | [gateway-denies-its-builder-while-that-is-down](gateway-denies-its-builder-while-that-is-down.md) | 3 | wrong answer | fixed |
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
+| [gateway-is-ok-with-a-read-only-password](gateway-is-ok-with-a-read-only-password.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
 | [health-is-ok-after-a-start-on-a-full-disk](health-is-ok-after-a-start-on-a-full-disk.md) | 3 | wrong answer | fixed |
 | [health-is-ok-on-a-read-only-disk](health-is-ok-on-a-read-only-disk.md) | 3 | wrong answer | fixed |
+| [histogram-keeps-a-heavy-twin](histogram-keeps-a-heavy-twin.md) | 3 | wrong answer | fixed |
 | [hung-chain-disk-is-healthy](hung-chain-disk-is-healthy.md) | 3 | wrong answer | fixed |
 | [idle-relay-misses-a-short-pause](idle-relay-misses-a-short-pause.md) | 3 | wrong answer | fixed |
 | [joint-package-is-called-refused](joint-package-is-called-refused.md) | 3 | wrong answer | fixed |
@@ -440,6 +497,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [long-poll-goes-back-to-a-paused-leaders-tip](long-poll-goes-back-to-a-paused-leaders-tip.md) | 3 | wrong answer | fixed |
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | fixed |
 | [member-on-an-old-tip-tells-events](member-on-an-old-tip-tells-events.md) | 3 | wrong answer | fixed |
+| [members-status-is-ok-while-another-cannot-write](members-status-is-ok-while-another-cannot-write.md) | 3 | wrong answer | fixed |
 | [members-status-is-ok-while-another-is-down](members-status-is-ok-while-another-is-down.md) | 3 | wrong answer | fixed |
 | [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
 | [no-receipt-from-two-builders-away](no-receipt-from-two-builders-away.md) | 3 | wrong answer | fixed |
@@ -450,18 +508,25 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [read-races-pruning](read-races-pruning.md) | 3 | wrong answer | fixed |
 | [rearmed-ladder-names-the-wrong-rung](rearmed-ladder-names-the-wrong-rung.md) | 3 | wrong answer | fixed |
 | [receipts-expire-without-watches](receipts-expire-without-watches.md) | 3 | wrong answer | fixed |
+| [refused-child-saves-its-refused-parent](refused-child-saves-its-refused-parent.md) | 3 | wrong answer | fixed |
 | [rejoined-member-has-the-last-word](rejoined-member-has-the-last-word.md) | 3 | wrong answer | fixed |
+| [reorganization-hides-a-broadcast-at-a-full-relay](reorganization-hides-a-broadcast-at-a-full-relay.md) | 3 | wrong answer | fixed |
 | [repeat-lowers-a-stamp](repeat-lowers-a-stamp.md) | 3 | wrong answer | fixed |
+| [restart-makes-a-saved-parent-unknown](restart-makes-a-saved-parent-unknown.md) | 3 | wrong answer | fixed |
 | [returned-builder-is-not-counted](returned-builder-is-not-counted.md) | 3 | wrong answer | fixed |
 | [script-that-is-a-point-cannot-be-spent](script-that-is-a-point-cannot-be-spent.md) | 3 | wrong answer | fixed |
 | [small-number-counts-as-an-empty-push](small-number-counts-as-an-empty-push.md) | 3 | wrong answer | fixed |
 | [start-beside-silent-peers](start-beside-silent-peers.md) | 3 | wrong answer | fixed |
 | [start-pages-for-a-confirmed-ladder](start-pages-for-a-confirmed-ladder.md) | 3 | wrong answer | fixed |
 | [status-tells-of-an-unwritten-rung](status-tells-of-an-unwritten-rung.md) | 3 | wrong answer | fixed |
+| [strangers-page-the-operator](strangers-page-the-operator.md) | 3 | wrong answer | fixed |
 | [subscriber-hears-the-old-tip-last](subscriber-hears-the-old-tip-last.md) | 3 | wrong answer | fixed |
+| [surplus-arguments-are-ignored](surplus-arguments-are-ignored.md) | 3 | wrong answer | fixed |
 | [tall-ladder-misses-a-distant-conflict](tall-ladder-misses-a-distant-conflict.md) | 3 | wrong answer | fixed |
 | [unpaired-child-outlives-its-abandoned-parent](unpaired-child-outlives-its-abandoned-parent.md) | 3 | wrong answer | fixed |
 | [unsynced-spends-are-never-synced](unsynced-spends-are-never-synced.md) | 3 | wrong answer | fixed |
+| [withheld-record-is-restored-untold](withheld-record-is-restored-untold.md) | 3 | wrong answer | fixed |
+| [witness-outlives-the-lone-store](witness-outlives-the-lone-store.md) | 3 | wrong answer | fixed |
 | [wrong-clock-misjudges-a-rush](wrong-clock-misjudges-a-rush.md) | 3 | wrong answer | fixed |
 | [damaged-index-stops-every-start](damaged-index-stops-every-start.md) | 3 | crash or hang | fixed |
 | [damaged-read-only-chain-stops-the-node](damaged-read-only-chain-stops-the-node.md) | 3 | crash or hang | fixed |
@@ -473,6 +538,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
 | [slow-members-elect-for-ever](slow-members-elect-for-ever.md) | 3 | crash or hang | fixed |
+| [stranded-relay-ignores-a-peer-with-every-block](stranded-relay-ignores-a-peer-with-every-block.md) | 3 | crash or hang | **open** |
+| [template-needs-a-new-thread](template-needs-a-new-thread.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
 | [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | fixed |
@@ -485,6 +552,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
 | [busy-filler-takes-the-room-for-rungs](busy-filler-takes-the-room-for-rungs.md) | 3 | broken promise | fixed |
+| [carried-refusals-stay-incomplete](carried-refusals-stay-incomplete.md) | 3 | broken promise | **open** |
 | [cheap-payments-take-the-courier-s-turns](cheap-payments-take-the-courier-s-turns.md) | 3 | broken promise | fixed |
 | [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
 | [clock-put-forward-ages-a-ladder](clock-put-forward-ages-a-ladder.md) | 3 | broken promise | fixed |
@@ -492,12 +560,15 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [confirmed-parcels-are-offered-again](confirmed-parcels-are-offered-again.md) | 3 | broken promise | fixed |
 | [courier-costs-a-builder-its-gossip-link](courier-costs-a-builder-its-gossip-link.md) | 3 | broken promise | fixed |
 | [damaged-saved-store-ends-a-start](damaged-saved-store-ends-a-start.md) | 3 | broken promise | fixed |
+| [dead-courier-link-goes-unseen](dead-courier-link-goes-unseen.md) | 3 | broken promise | fixed |
 | [displaced-ladder-misses-a-block](displaced-ladder-misses-a-block.md) | 3 | broken promise | fixed |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
 | [endings-get-a-courier-paused](endings-get-a-courier-paused.md) | 3 | broken promise | fixed |
 | [equal-payments-get-no-kept-turns](equal-payments-get-no-kept-turns.md) | 3 | broken promise | fixed |
+| [every-ladder-pays-for-one-rival](every-ladder-pays-for-one-rival.md) | 3 | broken promise | **open** |
 | [evicted-payment-gets-no-refusal](evicted-payment-gets-no-refusal.md) | 3 | broken promise | fixed |
 | [example-wallet-drops-its-first-event](example-wallet-drops-its-first-event.md) | 3 | broken promise | fixed |
+| [failed-read-drops-an-ending](failed-read-drops-an-ending.md) | 3 | broken promise | fixed |
 | [fast-clock-keeps-junk](fast-clock-keeps-junk.md) | 3 | broken promise | fixed |
 | [fired-records-keep-armed-ones-out-of-a-restore](fired-records-keep-armed-ones-out-of-a-restore.md) | 3 | broken promise | fixed |
 | [flood-fills-a-builder-s-downlink](flood-fills-a-builder-s-downlink.md) | 3 | broken promise | limit |
@@ -523,9 +594,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [leader-that-cannot-read-keeps-leading](leader-that-cannot-read-keeps-leading.md) | 3 | broken promise | fixed |
 | [leaderless-blocks-count-as-one](leaderless-blocks-count-as-one.md) | 3 | broken promise | fixed |
 | [leaderless-firing-shows-a-refused-rung](leaderless-firing-shows-a-refused-rung.md) | 3 | broken promise | fixed |
+| [leaderless-group-waits-at-its-deadline](leaderless-group-waits-at-its-deadline.md) | 3 | broken promise | **open** |
 | [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
 | [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
+| [lost-block-strands-a-package-with-dust](lost-block-strands-a-package-with-dust.md) | 3 | broken promise | fixed |
 | [lost-log-doubles-a-pruned-ledger](lost-log-doubles-a-pruned-ledger.md) | 3 | broken promise | fixed |
 | [lost-notice-waits-for-a-dead-link](lost-notice-waits-for-a-dead-link.md) | 3 | broken promise | fixed |
 | [lowered-tip-loses-what-was-final](lowered-tip-loses-what-was-final.md) | 3 | broken promise | fixed |
@@ -537,8 +610,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [no-quote-from-behind-a-refusing-builder](no-quote-from-behind-a-refusing-builder.md) | 3 | broken promise | fixed |
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | limit |
 | [nodes-differ-after-a-quick-bump](nodes-differ-after-a-quick-bump.md) | 3 | broken promise | fixed |
+| [old-carrier-strands-resent-payments](old-carrier-strands-resent-payments.md) | 3 | broken promise | fixed |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
+| [own-pools-pin-holds-a-ladder-down](own-pools-pin-holds-a-ladder-down.md) | 3 | broken promise | fixed |
 | [parent-hides-behind-its-express-child](parent-hides-behind-its-express-child.md) | 3 | broken promise | fixed |
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [payment-keeps-its-old-feerate](payment-keeps-its-old-feerate.md) | 3 | broken promise | fixed |
@@ -550,7 +625,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [refusal-goes-when-the-parent-confirms](refusal-goes-when-the-parent-confirms.md) | 3 | broken promise | fixed |
 | [refusals-of-large-packages-expire](refusals-of-large-packages-expire.md) | 3 | broken promise | fixed |
 | [refused-broadcast-package-has-no-quote](refused-broadcast-package-has-no-quote.md) | 3 | broken promise | fixed |
-| [relay-stays-a-block-behind-a-pruning-peer](relay-stays-a-block-behind-a-pruning-peer.md) | 3 | broken promise | **open** |
+| [relay-stays-a-block-behind-a-pruning-peer](relay-stays-a-block-behind-a-pruning-peer.md) | 3 | broken promise | fixed |
 | [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
 | [remounted-disk-has-no-reserve](remounted-disk-has-no-reserve.md) | 3 | broken promise | fixed |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
@@ -577,12 +652,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
 | [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | fixed |
+| [stray-file-stops-the-electrum-server](stray-file-stops-the-electrum-server.md) | 3 | broken promise | fixed |
 | [template-waits-behind-block-searches](template-waits-behind-block-searches.md) | 3 | broken promise | fixed |
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | fixed |
 | [two-gateways-pull-the-lead-back-and-forth](two-gateways-pull-the-lead-back-and-forth.md) | 3 | broken promise | fixed |
 | [two-pruned-relays-carry-no-branch](two-pruned-relays-carry-no-branch.md) | 3 | broken promise | fixed |
 | [unsaved-package-is-not-restored](unsaved-package-is-not-restored.md) | 3 | broken promise | fixed |
-| [unseen-bystander-raises-a-ladder](unseen-bystander-raises-a-ladder.md) | 3 | broken promise | **open** |
+| [unseen-bystander-raises-a-ladder](unseen-bystander-raises-a-ladder.md) | 3 | broken promise | fixed |
 | [upgrade-binds-to-a-wrong-network-file](upgrade-binds-to-a-wrong-network-file.md) | 3 | broken promise | fixed |
 | [upgrade-on-a-full-disk-keeps-the-old-format](upgrade-on-a-full-disk-keeps-the-old-format.md) | 3 | broken promise | fixed |
 | [waiting-package-is-pushed-only-once](waiting-package-is-pushed-only-once.md) | 3 | broken promise | fixed |
