@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-626 of 651 are fixed, and 9 are physical limits.
+626 of 652 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -147,6 +147,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [replaced-ladder-outlives-its-bump](replaced-ladder-outlives-its-bump.md) | 1 | wrong answer | fixed |
 | [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
 | [replaced-payment-reads-as-its-parent](replaced-payment-reads-as-its-parent.md) | 1 | wrong answer | fixed |
+| [restored-remainder-outranks-the-next-backup](restored-remainder-outranks-the-next-backup.md) | 1 | wrong answer | **open** |
 | [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [salvage-revives-a-ladder-for-good](salvage-revives-a-ladder-for-good.md) | 1 | wrong answer | fixed |
 | [second-gateway-releases-a-cut-off-node](second-gateway-releases-a-cut-off-node.md) | 1 | wrong answer | fixed |

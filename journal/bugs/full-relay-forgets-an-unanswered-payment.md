@@ -9,7 +9,7 @@
 
 ## Known issue
 
-Until a builder has answered for a stranger's waiting payment, a full relay can acknowledge a cheaper rival of it, which the builders then refuse. Check the receipts.
+Until a builder has answered for a stranger's waiting payment, a full relay can acknowledge a cheaper rival of it, which the builders then refuse. With half of the builders down, it can show a beaten payment in a rung's place. Check the receipts.
 
 ## How it showed
 
@@ -17,4 +17,4 @@ Of 200 Electrum rivals at falling fees in one batch, three or four were acknowle
 
 ## Cause
 
-[A full relay doubts](../full-relays.md) a stranger's record until the builders hold it, so that nobody pins for nothing. It now goes by those that have answered, which cures the form with a dead builder. The first round trip remains.
+[A full relay doubts](../full-relays.md) a stranger's record until the builders hold it, so that nobody pins for nothing. It now goes by those that have answered, which cures the quotes with a dead builder. The first round trip remains, and so does a beaten payment in the histories.
