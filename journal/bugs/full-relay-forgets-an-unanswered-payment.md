@@ -9,7 +9,7 @@
 
 ## Known issue
 
-Until a builder has answered for a stranger's waiting payment, a full relay can acknowledge a cheaper rival of it, which the builders then refuse. With half of the builders down, it can show a beaten payment in a rung's place. Check the receipts.
+Until a builder has answered for a stranger's waiting payment, a full relay can acknowledge a cheaper rival of it, and with half of the builders down it can show a beaten payment in a rung's place. Check the receipts.
 
 ## How it showed
 
