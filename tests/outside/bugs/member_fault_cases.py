@@ -47,7 +47,8 @@ def fee_after_two_members_restart(has_missed_the_bump):
         [member.again().reaches(1) for member in (knowing, away)]
 
         def hears_of_the_bump():
-            return {"id": knowing.id, "linked": True, "applied": info(knowing)["applied"]} in info(away)["members"]
+            members = [(it["id"], it["linked"], it["applied"]) for it in info(away)["members"]]
+            return (knowing.id, True, info(knowing)["applied"]) in members
         wait(hears_of_the_bump, "the two members to meet")
         [group.block(at=[knowing, away]) for _ in range(4)]
         happens(lambda: group.builder.holds(rungs[-1]), 3.5)
