@@ -45,3 +45,14 @@ The hostile benchmark ran again later, with the same seed. Every run passed its 
 | By sendrawtransaction | 1.19, 1.28, 0.907 | 1.03, 1.49, 1.15 |
 | Host CPU, s | 2137, 2093, 2158 | 2067, 2104, 1984 |
 | Wait for the host's CPUs, s | 20, 98, 116 | 28, 41, 296 |
+
+A third comparison, again with that seed, had a noisy host. No rescue was late, but the first run of each release failed its gates.
+
+| Runs 1, 2, 3 | 5c6418f6 | d8ae4bfd |
+|---|---|---|
+| Late ordinary payments | **10 of 899**, 0, 0 | **19 of 860**, 0, 0 |
+| Worst p99 by courier, s | 0.765, 1.21, 3.59 | 1.34, 0.762, 1.14 |
+| Without a courier | 3.29, 1.25, 3.77 | 1.46, 0.944, 1.64 |
+| By sendrawtransaction | 3.39, 2.03, 3.70 | 3.21, 1.81, 1.64 |
+| Host CPU, s | 2748, 2383, 2385 | 2576, 2284, 2223 |
+| Wait for the host's CPUs, s | 289, 22, 108 | 373, 57, 158 |

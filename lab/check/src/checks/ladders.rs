@@ -12,6 +12,9 @@ use crate::line::Line;
 use crate::outages::Outages;
 use crate::{Check, History, Report};
 
+/// How long a builder may have had a tip before a client sees it there.
+const SIGHTING_US: u64 = 1_000_000;
+
 pub(super) struct Ladders<'a> {
     history: &'a History,
     outages: &'a Outages<'a>,
@@ -109,14 +112,7 @@ impl<'a> Ladders<'a> {
         let seen = self.heights.get(&ladder.node).into_iter().flatten();
         let seen = seen.filter(|(at_us, _)| (lookup.sent_us..=lookup.answered_us).contains(at_us));
         let peak = seen.map(|(_, height)| *height).fold(now.height.max(*height), u32::max);
-        // A deadline goes by the builders' height, which a node hears before it has their block.
-        let is_next_due = |block: &Block| {
-            block.height == peak + 1
-                && block.height + 2 >= ladder.deadline
-                && block.dated_us.is_some_and(|dated_us| dated_us <= lookup.answered_us)
-        };
-        if peak + 2 >= ladder.deadline || chain.blocks().iter().any(|(block, _)| is_next_due(block))
-        {
+        if peak + 2 >= ladder.deadline || self.is_due_at_builders(ladder, lookup.answered_us) {
             // It had to go to the top then, and `rungs` holds it there.
             return report.skip(Check::Thrift);
         }
@@ -136,6 +132,21 @@ impl<'a> Ladders<'a> {
         let blocks = chain.blocks().iter().filter(|(block, _)| counts(block)).count();
         let problem = || format!("the ladder of {parent} is on rung {rung} after {blocks} blocks");
         report.judge(Check::Thrift, (*rung > blocks).then(problem), [line, lookup.line]);
+    }
+
+    /// Whether most builders had the height that calls for the top rung. A node hears of that
+    /// before it has their block.
+    fn is_due_at_builders(&self, ladder: &Ladder, at_us: u64) -> bool {
+        let History { chain, builders, .. } = self.history;
+        let is_due = |height: u32| height + 2 >= ladder.deadline;
+        let was_made = chain.blocks().iter().any(|(block, _)| {
+            is_due(block.height) && block.dated_us.is_some_and(|dated_us| dated_us <= at_us)
+        });
+        let had_it = |builder: &usize| {
+            let mut seen = self.heights.get(builder).into_iter().flatten();
+            seen.any(|&(seen_us, height)| is_due(height) && seen_us <= at_us + SIGHTING_US)
+        };
+        was_made && (0..*builders).filter(had_it).count() > builders / 2
     }
 
     /// It is as high as at any earlier look, and has climbed for each block on top of the tip of

@@ -202,6 +202,27 @@ fn a_ladder_may_stay_where_a_tip_that_its_node_has_lost_put_it() {
 }
 
 #[test]
+fn a_ladder_may_be_on_top_ahead_of_its_tip_only_once_most_builders_call_for_that() {
+    // The ladder is seen at 2 s, and only builder 0 gets the block by 20 s.
+    let is_thrifty = |builders: usize, made_s: u64, seen_s: u64| {
+        let mut story = story();
+        story.set("setup", "/builders", json!(builders));
+        story.set("early", STATUS, on_rung(1));
+        let mut dated = block(1, 0, 1, &[story.parent]);
+        dated["block"]["dated_us"] = json!(made_s * SECOND);
+        story.set("first", "", dated);
+        story.set("builder's tip", "", tip(seen_s * SECOND, 0, 1));
+        let mut history = History::default();
+        history.read("story", story.text().as_bytes()).unwrap();
+        !judge(&history, Rules::default()).broken().contains(&Check::Thrift)
+    };
+    assert!(is_thrifty(1, 1, 1) && is_thrifty(1, 1, 3));
+    assert!(!is_thrifty(2, 1, 1), "half of the builders are not most");
+    assert!(!is_thrifty(1, 3, 3), "the block came after the look");
+    assert!(!is_thrifty(1, 1, 4), "the builder got it later");
+}
+
+#[test]
 fn a_timestamp_dates_a_block_on_the_clock_of_its_own_file() {
     // The ladder is saved at 5 s and seen at 6 s, and no block has raised it when it is next seen.
     let failures = |origin_s: u64, dated_ms: u64, cut_until_s: u64| {
