@@ -25,7 +25,7 @@ Two more were weighed by reading. Dating every import lower loses the order amon
 
 A restore finds the fork from the two lists of [runs](runs-of-a-store.md): it is the end of the last run that both name, or the position of a loss. It sends that with each record, and [notes it](bugs/second-restore-misses-the-fork.md) for the next restore.
 
-Another store's backup and a bare `importpackage` have no fork. [All of a group's calls](bugs/import-outranks-a-groups-call.md) follow those. A lone node's do if the stamp is ahead of its clock, unless that store has had a backup of this one, and so has seen its stamps.
+Another store's backup and a bare `importpackage` have no fork. [All of a group's calls](bugs/import-outranks-a-groups-call.md) follow those. A lone node's do if the stamp is ahead of its clock, unless that store has had a backup of this one, and so has seen its stamps. A group goes by [the stamps of such a stand-in](bugs/group-undoes-its-stand-ins-calls.md) too.
 
 ## The checks
 

@@ -1,15 +1,11 @@
 # group-undoes-its-stand-ins-calls
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the attempt to break the fixes of restores and groups
-- **Cases:** `group_keeps_what_was_armed_at_its_stand_in`
-- **Tests:** none
-
-## Known issue
-
-If a group merges the backup of another node, its own older calls outrank that node's newer ones. So a justice that was armed again there can be lost: arm it again after the merge.
+- **Cases:** `group_keeps_what_was_armed_at_its_stand_in`, `group_and_its_stand_in_keep_the_order_of_their_calls`
+- **Tests:** `group_keeps_what_was_armed_at_its_stand_in`, `group_and_its_stand_in_keep_the_order_of_their_calls`, `a_group_s_calls_follow_every_other_store_but_its_stand_in`
 
 ## How it showed
 
@@ -17,4 +13,20 @@ A lone node stood in for a group. After its backup was merged, a justice that ha
 
 ## Cause
 
-In a group [every wallet's call is later than any import](../forks.md), and two stores have no common order but their clocks'. No cure has been tried.
+Since a2d27ab3 [all of a group's calls](import-outranks-a-groups-call.md) were later than another store's, even those that this store had got from the group's backup before it took any of its own.
+
+## Fix
+
+A store that has had a group's backup is its *stand-in*. **The calls of the two go by their stamps.** That is exact for the calls in that backup, since the stand-in's rise above them.
+
+The group's other calls may have come before or after the stand-in's, and only the clocks can tell. If a stand-in's stamp is ahead of the group's clock, it proves nothing, and the calls since the group's next change of leader follow it.
+
+Two simpler rules were weighed by reading. With stamps alone, a stand-in whose clock is fast revives what the group has abandoned since its return. With the runs alone, any election between the backup and the outage loses the justice again. The second case has both histories.
+
+## Cost
+
+`importpackage` has one more optional field. The specification's rule that a group's calls are later than any import has this exception, since it cannot hold together with keeping what was acknowledged.
+
+## What is left
+
+If the clocks disagreed by more than the time between two related calls, and the stamps have passed by the merge, those two can take the wrong order. A node that never had the group's backup is no stand-in, and all of the group's calls follow its own, as at 5c6418f6.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a comparison of the specification with that of 5c6418f6
 - **Cases:** `group_keeps_its_abandonment_against_an_import_with_a_later_stamp`
-- **Tests:** `in_a_group_every_call_is_later_than_an_import_from_elsewhere`, `a_group_s_calls_follow_even_a_store_that_has_stood_in_for_it`, `group_keeps_its_abandonment_against_an_import_with_a_later_stamp`
+- **Tests:** `in_a_group_every_call_is_later_than_an_import_from_elsewhere`, `a_group_s_calls_follow_every_other_store_but_its_stand_in`, `group_keeps_its_abandonment_against_an_import_with_a_later_stamp`
 
 ## How it showed
 
@@ -21,4 +21,4 @@ All of a group's calls are [lifted](../forks.md) above such an import. Only the 
 
 ## Cost
 
-As at 5c6418f6, what a wallet has ended at a node that stood in for its group must be ended again at the group.
+At first that also [undid the calls at a node that had stood in for the group](group-undoes-its-stand-ins-calls.md).

@@ -21,6 +21,8 @@ pub(crate) enum Fork {
     Unknown,
     /// The calls made here that have a higher index came after all of it.
     At(u64),
+    /// It is from a stand-in. The calls made here that have a higher index may have come before or after it.
+    Overlaps(u64),
     /// Nowhere. It is the store's own record, and is saved again for this change alone.
     Lift(Lift),
 }
@@ -47,13 +49,28 @@ impl Fork {
     pub const NONE: Self = Self::At(u64::MAX);
 
     /// The calls made here that have a higher index than this came after an import with this stamp. Without a known
-    /// fork, all of a group's did. So did all of a lone node's if the stamp is from the future, and proves nothing.
+    /// fork, all of a group's did. So did all of a lone node's, and all that overlap the import, if the stamp is from
+    /// the future, and proves nothing.
     pub fn index_for(self, Timestamp(stamp): Timestamp, catalog: &Catalog, clock: Clock) -> u64 {
         let is_ahead = stamp > Timestamp::at(clock).0 + MAX_SKEW_US;
         match self {
             Self::At(index) => index,
             Self::Unknown if is_ahead || catalog.is_of_member() => 0,
-            Self::Unknown | Self::Lift(_) => u64::MAX,
+            Self::Overlaps(index) if is_ahead => index,
+            Self::Unknown | Self::Overlaps(_) | Self::Lift(_) => u64::MAX,
+        }
+    }
+
+    /// The same for the calls that cannot have known of that import.
+    pub fn unaware_above(self, stamp: Timestamp, catalog: &Catalog, clock: Clock) -> u64 {
+        if let Self::Overlaps(index) = self { index } else { self.index_for(stamp, catalog, clock) }
+    }
+
+    /// What a caller has said, who may know only that the later calls `overlap` the import.
+    pub fn loosened(self, overlap: bool) -> Self {
+        match self {
+            Self::At(index) if overlap => Self::Overlaps(index),
+            _ => self,
         }
     }
 }
@@ -86,7 +103,7 @@ impl Ties {
 impl Catalog {
     /// Whether a call or a firing at this node or its group has saved a record, and no import.
     pub(super) fn is_made_here(&self, entry: &Entry) -> bool {
-        if self.is_of_member() { entry.is_of_group } else { !entry.is_imported }
+        !entry.is_imported && (entry.is_of_group || !self.is_of_member())
     }
 
     /// Whether one has, with a higher index than `fork`.

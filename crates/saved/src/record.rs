@@ -65,7 +65,8 @@ pub(super) struct Record {
     pub(super) after: Option<u64>,
     /// If its entry was [lost](super::divergence), the last one of the log that came before it. Otherwise 0.
     pub(super) lost_after: u64,
-    /// Whether a lone node has it from a backup. In a group such a record has no `after`.
+    /// Whether a lone node has it from a backup. In a group such a record has no `after`, and this marks only
+    /// its remainders, which need one.
     pub(super) is_imported: bool,
     pub(super) submitter: Submitter,
     pub(super) terms: Terms,

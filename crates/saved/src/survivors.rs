@@ -52,8 +52,9 @@ impl Reconciler {
         cx: &Context<'_>,
     ) -> Result<(), StorageError> {
         let Entry { id, serial, .. } = self.records.catalog[slot];
+        let is_imported = !self.records.catalog.is_made_here(&self.records.catalog[slot]);
         for mut body in self.records.read(slot)?.split(survivors, cx.chain) {
-            body.record.whole = Some(id);
+            (body.record.whole, body.record.is_imported) = (Some(id), is_imported);
             // In a group it is parked, and so goes to the leader.
             if serial.is_logged() {
                 body.record.after = serial.index().max(Some(self.records.highest_index()));

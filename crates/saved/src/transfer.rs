@@ -86,6 +86,11 @@ impl Import {
     pub fn forked_at(self, index: Option<u64>) -> Self {
         Self { fork: index.map_or(Fork::Unknown, Fork::At), ..self }
     }
+
+    /// Says whether some of those calls may have come before it after all.
+    pub fn overlapping(self, overlap: bool) -> Self {
+        Self { fork: self.fork.loosened(overlap), ..self }
+    }
 }
 
 impl Ancestor {

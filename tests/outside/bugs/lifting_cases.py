@@ -84,6 +84,30 @@ def restore_completes_a_group_whose_members_have_all_lost_their_records():
 
 
 @case
+def group_that_has_lost_everything_takes_a_newer_backup_after_an_older():
+    with Net(relays=3) as (builder, *members):
+        builder.start().reaches(0).mine()
+        start_group(builder, members)
+        gateway, payments = gateway_for(members), [Tx([coin(k)], 2_000) for k in range(3)]
+        older, between, newer = files = [builder.dir / str(k) for k in range(3)]
+        for payment, file in zip(payments, files, strict=True):
+            gateway.accept(payment)
+            done(packages(gateway, "backup", file))
+        [it.stop() for it in members]
+        [shutil.rmtree(it.data / name) for it in members for name in ("saved", "group")]
+        [it.again().reaches(1) for it in members]
+        wait(lambda: any(map(leads, members)), "a leader")
+        wait(lambda: packages(gateway, "restore", older).returncode == 0, "the first restore")
+        wait(lambda: all(map(is_healthy, [*members, gateway])), "a complete group")
+        result = packages(gateway, "restore", newer)
+        states = [state(gateway, it) for it in payments]
+        promise(states == ["pooled"] * 3, f"the payments are {states} after {result.stderr!r}")
+        for file in older, between, newer:
+            result = packages(gateway, "restore", file)
+            promise("nothing was restored" in result.stderr, f"a backup that it has had is imported again: {result.stdout!r}")
+
+
+@case
 def only_its_own_backup_completes_a_node_that_has_joined_a_group_since_its_loss():
     with Net(relays=3) as (builder, *members):
         tower, files = members[0], [builder.dir / "other", builder.dir / "own"]

@@ -1,6 +1,7 @@
 """A lone node stands in for a stopped group, from its backup. Its own backup is then merged into the group."""
 import time
 
+from fork_cases import restart
 from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
 from storage_cases import again, arm, channel, done, gateway_for, is_healthy, packages, pair, point, rungs, start_group, state
 
@@ -36,6 +37,40 @@ def group_keeps_what_was_armed_at_its_stand_in():
     for count, check in (1, need), (3, promise):
         said, fires = after_a_stand_in(count)
         check(fires, f"the acknowledged justice is {said}, and does not fire")
+
+
+@case
+def group_and_its_stand_in_keep_the_order_of_their_calls():
+    """The group takes calls after the stand-in's copy was made, both before and after it is away."""
+    for ahead_s in 0, 60:
+        with Net(relays=4) as (builder, spare, *members):
+            pair(builder, spare)
+            start_group(builder, members)
+            gateway, (_, justice), (_, disarmed) = gateway_for(members), channel(1), channel(2)
+            ladder, bump, resent, ended = rungs(coin(3), 11), Tx([coin(3)], 1_500), Tx([coin(4)], 2_000), Tx([coin(5)], 2_000)
+            gateway.accept(resent)
+            gateway.accept(ended)
+            done(packages(gateway, "backup", there := builder.dir / "there"))
+            if not ahead_s:  # Then only the clocks tell which calls came before the stand-in's.
+                gateway = restart(members, 0)
+            again(lambda: gateway.abandonarmed(point(1)))  # noqa: B023
+            gateway.submitladder([], [it.hex for it in ladder], 500)
+            [it.stop() for it in members]
+            done(packages(restart([spare], ahead_s), "restore", there))
+            arm(spare, justice, 1)
+            arm(spare, disarmed, 2)
+            spare.accept(bump)
+            spare.accept(resent)
+            spare.abandonpackage(ended.txid)
+            done(packages(spare, "backup", back := builder.dir / "back"))
+            spare.stop()
+            [it.again() for it in members]
+            wait(lambda: all(map(is_healthy, [*members, gateway])), "the return")  # noqa: B023
+            gateway.abandonpackage(resent.txid)
+            gateway.abandonarmed(point(2))
+            done(packages(gateway, "restore", back, "--merge"))
+            kept, gone = ([state(gateway, it) for it in txs] for txs in ((justice, bump), (ladder[0], resent, ended, disarmed)))
+            promise((kept, gone) == (["armed", "pooled"], [-5] * 4), f"{ahead_s} s ahead, the wanted are {kept}, and the ended {gone}")
 
 
 if __name__ == "__main__":

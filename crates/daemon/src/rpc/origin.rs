@@ -15,6 +15,8 @@ use crate::storage::{Identity, Reach};
 
 /// Added to the name of a run, it names the position at which that run began.
 const FORK_OFFSET: u64 = 1 << 10;
+/// Added to the name of a former group's run, it names the position of a backup that its members have been given since.
+const FORMER_OFFSET: u64 = 1 << 9;
 
 /// Whose records a listing has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +67,7 @@ impl Origin {
     /// The position up to which this store's calls may have come before those of `backup`. The others came after
     /// them all. `None` if their runs do not tell.
     pub fn fork_from(&self, backup: &Self) -> Option<u64> {
-        let shared = self.reaches().filter(|own| !own.is_lost() && backup.names(own.run));
+        let shared = self.own_reaches().filter(|own| !own.is_lost() && backup.names(own.run));
         let shared = Vec::from_iter(shared);
         // A store that has had a backup of a lone node may have stood in for it at any time.
         if self.id != backup.id {
@@ -86,6 +88,40 @@ impl Origin {
         self.earlier_forks(backup).chain(ends.max()).min()
     }
 
+    /// If `backup` is of a stand-in for this group, the position by which the run had ended whose copy that began with.
+    /// The group's later calls may have come before or after the stand-in's.
+    pub fn copied_to(&self, backup: &Self) -> Option<u64> {
+        // A store notes another's run with no position.
+        let is_copied = |own: &Reach| {
+            is_named(own)
+                && own.position > 0
+                && backup.runs.contains(&Reach { position: 0, ..*own })
+        };
+        let ends = self.reaches().filter(is_copied).map(|own| own.position);
+        ends.max().filter(|_| self.id != backup.id && !self.members.is_empty())
+    }
+
+    /// Whether these members have had backups of their former group, and `backup` is later than each of those.
+    pub fn has_had_only_older_than(&self, backup: &Self) -> bool {
+        let is_older = |had: Reach| {
+            backup.runs.last() != Some(&had)
+                && backup.reaches().any(|it| it.run == had.run && it.position >= had.position)
+        };
+        let mut had = self.reaches().filter_map(|note| self.former(note)).peekable();
+        self.members == backup.members && had.peek().is_some() && had.all(is_older)
+    }
+
+    /// The backup of a former group that `note` stands for, if any.
+    fn former(&self, note: Reach) -> Option<Reach> {
+        let run = note.run.checked_sub(FORMER_OFFSET).filter(|run| self.names(*run))?;
+        Some(Reach { run, ..note })
+    }
+
+    /// Those whose positions are not a former group's.
+    fn own_reaches(&self) -> impl Iterator<Item = Reach> {
+        self.reaches().filter(|reach| self.former(*reach).is_none())
+    }
+
     /// What this store is to note once it has all of its own `backup`.
     ///
     /// The runs of that will hide where this store's own had ended. So it also notes the fork, under a name made from
@@ -93,7 +129,7 @@ impl Origin {
     pub fn note_of(&self, backup: &Self) -> Self {
         let fork = self.fork_from(backup).filter(|_| self.earlier_forks(backup).next().is_none());
         let note = fork.and_then(|position| {
-            let own = || self.reaches().filter(|own| is_named(own) && !backup.names(own.run));
+            let own = || self.own_reaches().filter(|own| is_named(own) && !backup.names(own.run));
             let first = own().filter(|own| own.position > position).min_by_key(|own| own.position);
             Some(Reach { run: first.or_else(|| own().last())?.run + FORK_OFFSET, position })
         });
@@ -140,15 +176,24 @@ pub(super) struct Restored {
 }
 
 impl Restored {
-    /// Notes that on the disk, or in a group's log. Of another store it keeps only the name of the last run.
+    /// Notes that on the disk, or in a group's log. Of another store it keeps only the name of the last run,
+    /// and its position if that was a group of the same members.
     pub(super) async fn note(self, backend: &Backend) -> Result<(), RpcError> {
         let (store, copy) = (backend.store.clone(), self.restored);
-        let group = backend.node.read(|node| node.group()?.id).await?;
+        let status = backend.node.read(|node| node.group()).await?;
+        let members = Vec::from_iter(status.iter().flat_map(|it| &it.members).map(|it| it.id));
+        let group = status.and_then(|it| it.id);
         let id = group.map_or_else(|| store.id().to_string(), |id| faster_hex::hex_string(&id));
         let last = copy.reaches().last().filter(is_named).map(|it| Reach { position: 0, ..it });
         let mut runs = if id == copy.id { copy.reaches().collect() } else { Vec::from_iter(last) };
         if group.is_some() {
             runs.extend(copy.owners().into_iter().filter(|_| id != copy.id));
+            if id != copy.id
+                && members == copy.members
+                && let Some(last) = copy.runs.last().copied().filter(is_named)
+            {
+                runs.insert(0, Reach { run: last.run.saturating_add(FORMER_OFFSET), ..last });
+            }
             let runs = runs.iter().map(|reach| (reach.run, reach.position)).collect();
             return if_judged(backend.node.call(Call::NoteRestored(runs)).await?).map(drop);
         }
@@ -171,6 +216,10 @@ mod tests {
     fn origin(id: &str, runs: &[(u64, u64)]) -> Origin {
         let runs = Vec::from_iter(runs.iter().map(|&(run, position)| Reach { run, position }));
         Origin { id: id.to_owned(), position: 99, complete: true, runs, members: Vec::new() }
+    }
+
+    fn group(id: &str, runs: &[(u64, u64)]) -> Origin {
+        Origin { members: vec![NodeId([1; 32])], ..origin(id, runs) }
     }
 
     #[test]
@@ -208,8 +257,30 @@ mod tests {
     }
 
     #[test]
-    fn a_group_s_calls_follow_even_a_store_that_has_stood_in_for_it() {
-        let group = Origin { members: vec![NodeId([1; 32])], ..origin("a", &[(7, 10)]) };
-        assert_eq!(group.fork_from(&origin("b", &[(7, 0), (6, 40)])), None);
+    fn a_group_s_calls_follow_every_other_store_but_its_stand_in() {
+        let own = group("a", &[(0, 3), (5, 0), (7, 10), (8, 20)]);
+        for (runs, copied) in [
+            ([(7, 0), (6, 40)], Some(10)),
+            ([(0, 0), (6, 40)], None),
+            ([(5, 0), (6, 40)], None),
+            ([(4, 9), (5, 40)], None),
+        ] {
+            let backup = origin("b", &runs);
+            assert_eq!((own.fork_from(&backup), own.copied_to(&backup)), (None, copied));
+        }
+    }
+
+    #[test]
+    fn a_new_group_knows_how_much_it_has_had_of_the_former() {
+        let runs = [(7 + FORMER_OFFSET, 50), (7, 0), (20, 10)];
+        let is_later =
+            |backup: &[_]| group("a", &runs).has_had_only_older_than(&group("b", backup));
+        assert!(is_later(&[(7, 51)]) && is_later(&[(7, 50), (8, 60)]));
+        assert!(![[(7, 50)], [(7, 49)], [(6, 90)]].iter().any(|it| is_later(it)));
+        assert!(!group("a", &runs[1..]).has_had_only_older_than(&group("b", &[(7, 51)])));
+        assert_eq!(
+            group("a", &runs).fork_from(&group("a", &[runs[0], runs[1], (20, 15)])),
+            Some(10)
+        );
     }
 }

@@ -39,6 +39,8 @@ struct Batch {
     digits: usize,
     /// See [`Origin::fork_from`].
     fork: Option<u64>,
+    /// Whether that is only where [a stand-in's](Origin::copied_to) calls begin.
+    overlaps: bool,
     /// Earlier releases wrote records that later calls had ended as if they were live.
     skips_ended: bool,
     /// Whether some are not armed. Those may need an ancestor that comes before them, and the best should be first.
@@ -79,7 +81,13 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
         ));
     }
     let fork = head.store.as_ref().and_then(|backup| store.fork_from(backup));
-    let batch = Batch { fork, skips_ended, ..Batch::default() };
+    let copied = head.store.as_ref().and_then(|backup| store.copied_to(backup));
+    let batch = Batch {
+        fork: copied.or(fork),
+        overlaps: copied.is_some(),
+        skips_ended,
+        ..Batch::default()
+    };
     let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
     // What has been lost meanwhile may be some of these.
@@ -163,8 +171,14 @@ impl Batch {
 
     async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
         let records: Vec<&str> = self.records.iter().map(String::as_str).collect();
-        let outcomes =
-            import(client, (&records, self.fork), self.is_ordered, &mut self.failures).await?;
+        let outcomes = import(
+            client,
+            &records,
+            (self.fork, self.overlaps),
+            self.is_ordered,
+            &mut self.failures,
+        )
+        .await?;
         outcomes.into_iter().for_each(|outcome| self.count(outcome));
         (self.records, self.digits, self.is_ordered) = Default::default();
         Ok(())

@@ -69,7 +69,8 @@ impl Display for Failures {
 /// Gives `records` to a node, and returns its outcome for each that did not fail.
 pub async fn import(
     client: &Client,
-    (mut records, fork): (&[&str], Option<u64>),
+    mut records: &[&str],
+    (fork, overlaps): (Option<u64>, bool),
     is_ordered: bool,
     failures: &mut Failures,
 ) -> Result<Vec<String>, CallError> {
@@ -77,6 +78,7 @@ pub async fn import(
     struct Entry<'a> {
         record: &'a str,
         fork: Option<u64>,
+        overlaps: bool,
     }
     #[derive(Deserialize)]
     struct Imported {
@@ -90,7 +92,9 @@ pub async fn import(
             digits <= DIGITS_PER_BATCH
         };
         let count = records.iter().take(RECORDS_PER_BATCH).take_while(fits).count().max(1);
-        let batch = Vec::from_iter(records[..count].iter().map(|record| [Entry { record, fork }]));
+        let batch = Vec::from_iter(
+            records[..count].iter().map(|record| [Entry { record, fork, overlaps }]),
+        );
         records = &records[count..];
         // The node would close the connection, which says nothing of why.
         if first.len() + 1_024 > MAX_REQUEST_BYTES {

@@ -52,7 +52,7 @@ pub(super) fn survey_own(
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
-    survey_beside(import, &|entry| entry.is_of_group, reconciler, cx)
+    survey_beside(import, &|entry| entry.is_of_group && !entry.is_imported, reconciler, cx)
 }
 
 fn survey_beside(
@@ -160,7 +160,9 @@ pub(super) fn draft(
         let merged = copy.map(|copy| merge((&import, survey), copy, reconciler, cx)).transpose()?;
         return merged.flatten().map_or_else(|| stop(outcome), Ok);
     }
-    body.record.is_imported = !catalog.is_of_member();
+    if body.record.after.is_none() {
+        body.record.is_imported = !catalog.is_of_member();
+    }
     let (ending, parts) = survey.ending(&body, reconciler, cx)?.unzip();
     // If it had ended when it was listed, its remainders were listed too.
     let parts = parts.filter(|_| !record_state.is_idle()).unwrap_or_default();
@@ -209,7 +211,7 @@ fn merge(
 ) -> Result<Option<PendingRecord>, StorageError> {
     let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
     let (entry, mut held) = (&catalog[copy], records.read(copy)?);
-    let fork = fork.index_for(import.record.timestamp, catalog, cx.clock);
+    let fork = fork.unaware_above(import.record.timestamp, catalog, cx.clock);
     let has_grown = entry.is_wanted() && add_ancestors(&mut held, import, records);
     let (record, earlier) = (&mut held.record, &import.record);
     let is_repeat = !record_state.is_idle()

@@ -97,6 +97,11 @@ impl WatchChange {
         Self { fork: index.map_or(Fork::Unknown, Fork::At), ..self }
     }
 
+    /// Says whether some of those calls may have come before it after all.
+    pub fn overlapping(self, overlap: bool) -> Self {
+        Self { fork: self.fork.loosened(overlap), ..self }
+    }
+
     /// The channels whose tombstones it brings from a backup, with the stamps of those.
     pub(crate) fn imported_channels(&self) -> impl Iterator<Item = (OutPoint, Timestamp)> {
         self.steps.iter().filter_map(|step| match step {

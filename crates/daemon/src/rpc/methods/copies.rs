@@ -84,7 +84,8 @@ pub(super) const METHODS: &[Method] = &[
             "an entry of `listpackages`, or only its `record`. After all of a snapshot's entries, \
              `{restored: store}` tells the node that it has had them. With `fork: POSITION` in an \
              entry, the calls that this store took after that position count as later than it. \
-             Without it, all of a group's do",
+             Without it, all of a group's do. With `overlaps: true` too, they do only if their \
+             stamps say so, or its stamp is ahead of the clock",
         )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
                  `superseded` if it has a later package that ends it, or `buried` if it has ended \
@@ -211,7 +212,7 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     struct Imported {
         outcome: &'static str,
     }
-    let Exported { bytes, fork } = match args.required("package") {
+    let Exported { bytes, fork, overlaps } = match args.required("package") {
         Err(_) if let Ok(restored) = args.required::<Restored>("package") => {
             return Ok(Plan::task(async |backend| {
                 restored.note(&backend).await?;
@@ -223,10 +224,11 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     let call = match Ancestor::decode(&bytes) {
         Some(ancestor) => Call::ImportAncestor(ancestor.map_err(not_a_record)?),
         None if let Some(change) = WatchChange::import(&bytes) => {
-            Call::Watch(change.map_err(not_a_record)?.forked_at(fork))
+            Call::Watch(change.map_err(not_a_record)?.forked_at(fork).overlapping(overlaps))
         }
         None => {
-            Call::Import(Box::new(Import::decode(&bytes).map_err(not_a_record)?.forked_at(fork)))
+            let import = Import::decode(&bytes).map_err(not_a_record)?;
+            Call::Import(Box::new(import.forked_at(fork).overlapping(overlaps)))
         }
     };
     Ok(Plan::submit(call, |reply| match reply {
@@ -436,6 +438,7 @@ impl FromArg for Options {
 struct Exported {
     bytes: Vec<u8>,
     fork: Option<u64>,
+    overlaps: bool,
 }
 
 impl FromArg for Exported {
@@ -445,14 +448,18 @@ impl FromArg for Exported {
             #[serde(borrow)]
             record: &'a RawValue,
             fork: Option<u64>,
+            #[serde(default)]
+            overlaps: bool,
         }
         // The parser's error for a string would quote all of it.
         let listed =
             json.get().starts_with('{').then(|| serde_json::from_str::<Listed>(json.get()).ok());
-        let Listed { record, fork } =
-            listed.flatten().unwrap_or(Listed { record: json, fork: None });
+        let Listed { record, fork, overlaps } =
+            listed.flatten().unwrap_or(Listed { record: json, fork: None, overlaps: false });
         let bytes = faster_hex::hex_decode_vec(String::from_arg(record)?.as_bytes());
-        bytes.map(|bytes| Self { bytes, fork }).map_err(|_| not_a_record("not hexadecimal"))
+        bytes
+            .map(|bytes| Self { bytes, fork, overlaps })
+            .map_err(|_| not_a_record("not hexadecimal"))
     }
 }
 
