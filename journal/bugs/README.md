@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-626 of 652 are fixed, and 9 are physical limits.
+629 of 653 are fixed, and 9 are physical limits.
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
@@ -35,7 +35,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [first-restore-shuts-out-the-rest](first-restore-shuts-out-the-rest.md) | 1 | lost data | fixed |
 | [group-on-old-disks-overrules-its-backup](group-on-old-disks-overrules-its-backup.md) | 1 | lost data, broken promise | fixed |
 | [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | fixed |
-| [group-undoes-its-stand-ins-calls](group-undoes-its-stand-ins-calls.md) | 1 | lost data | **open** |
+| [group-undoes-its-stand-ins-calls](group-undoes-its-stand-ins-calls.md) | 1 | lost data | fixed |
 | [ladder-armed-for-a-timelock-is-already-late](ladder-armed-for-a-timelock-is-already-late.md) | 1 | lost data | fixed |
 | [ladder-in-doubt-ends-its-acknowledged-bump](ladder-in-doubt-ends-its-acknowledged-bump.md) | 1 | lost data | fixed |
 | [late-batch-abandons-a-later-submission](late-batch-abandons-a-later-submission.md) | 1 | lost data | fixed |
@@ -147,7 +147,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [replaced-ladder-outlives-its-bump](replaced-ladder-outlives-its-bump.md) | 1 | wrong answer | fixed |
 | [replaced-package-comes-back](replaced-package-comes-back.md) | 1 | wrong answer, broken promise | fixed |
 | [replaced-payment-reads-as-its-parent](replaced-payment-reads-as-its-parent.md) | 1 | wrong answer | fixed |
-| [restored-remainder-outranks-the-next-backup](restored-remainder-outranks-the-next-backup.md) | 1 | wrong answer | **open** |
+| [restored-remainder-outranks-the-next-backup](restored-remainder-outranks-the-next-backup.md) | 1 | wrong answer | fixed |
 | [returning-node-climbs-ended-ladders](returning-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [salvage-revives-a-ladder-for-good](salvage-revives-a-ladder-for-good.md) | 1 | wrong answer | fixed |
 | [second-gateway-releases-a-cut-off-node](second-gateway-releases-a-cut-off-node.md) | 1 | wrong answer | fixed |
@@ -408,6 +408,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
+| [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
 | [package-of-over-64-with-ancestors-is-never-sent-again](package-of-over-64-with-ancestors-is-never-sent-again.md) | 2 | broken promise | fixed |
