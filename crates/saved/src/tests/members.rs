@@ -169,6 +169,29 @@ fn two_calls_that_end_parts_of_one_record_are_logged_in_turn() {
 }
 
 #[test]
+fn a_late_copy_of_an_ended_package_is_no_news_of_its_remainder() {
+    let ([mut leader, mut member], (parent, child)) =
+        ([(); 2].map(|()| Rig::leader()), rescue(5_000, 1));
+    member.lead(false);
+    let txs = vec![parent.clone(), child.clone()];
+    member.route(Request::Submit(Submission { txs, max_feerate: None, by_courier: true }), 0, true);
+    member.lead(true);
+    member.run_for(Duration::from_millis(300));
+    let notes = std::mem::take(&mut member.log().notes);
+    assert!(!notes.is_empty());
+
+    leader.submit(&[&parent, &child]).unwrap();
+    leader.submit(&[&payment(9_000)]).unwrap();
+    leader.mine(&[&payment(9_000)]);
+    assert_eq!(leader.state(&child), Some(PackageState::Conflicted));
+    leader.log().notes = notes;
+    leader.deliver_notes();
+    assert_eq!(leader.story().last(), Some(&"conflicted"));
+    leader.commit();
+    assert_eq!(leader.story().last(), Some(&"conflicted"));
+}
+
+#[test]
 fn a_late_call_brings_back_nothing_that_was_abandoned_since() {
     let mut rig = Rig::leader();
     rig.route(Request::Abandon(payment(500).txid()), 0, false);

@@ -310,9 +310,15 @@ impl Calls {
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) -> Result<(), StorageError> {
-        parts
-            .into_iter()
-            .try_for_each(|part| self.park(part, RecordState::default(), reconciler, cx).map(drop))
+        for part in parts {
+            // Its next review would drop it in silence, and `saved` would be its last event.
+            if part.record.after.is_none()
+                || !matches!(rule(&part, reconciler, cx), Ok(Ruling::Known))
+            {
+                self.park(part, RecordState::default(), reconciler, cx)?;
+            }
+        }
+        Ok(())
     }
 
     /// It takes the place of any parked copy, and never that of a logged one.
