@@ -71,11 +71,13 @@ pub(crate) struct Answers {
 /// What more than half of the builders have last said of a parcel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Majority {
-    /// Too few have answered, or they disagree.
+    /// None holds it or refuses it.
     #[default]
     Unknown,
     /// They hold it, or most of those that have answered do.
     Holds,
+    /// Half or more of those that have answered refuse it, but those are too few.
+    Disputes,
     /// They refuse it.
     Refuses,
 }
@@ -155,6 +157,8 @@ impl Answers {
             Majority::Holds
         } else if are_most(refusing) {
             Majority::Refuses
+        } else if refusing != 0 {
+            Majority::Disputes
         } else {
             Majority::Unknown
         }

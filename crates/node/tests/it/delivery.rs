@@ -332,13 +332,17 @@ fn children_of_a_confirmed_member_pay_for_each_other_but_do_not_wait_for_each_ot
 
 /// A builder, and a relay whose pool is too full for anything that a wallet pays.
 fn full_relay(when_gossip_fails: bool) -> Rig {
-    let mut settings = network(1, 1, 30_000_000, true);
-    settings[1].pool.max_vbytes = 10_000;
-    settings[1].courier.when_gossip_fails = when_gossip_fails;
+    full_relay_of(1, when_gossip_fails)
+}
+
+fn full_relay_of(builders: usize, when_gossip_fails: bool) -> Rig {
+    let mut settings = network(builders, 1, 30_000_000, true);
+    settings[builders].pool.max_vbytes = 10_000;
+    settings[builders].courier.when_gossip_fails = when_gossip_fails;
     let mut rig = settled(Rig::new(settings, 1));
     let junk =
         |coin| vec![TxBuilder::new([Utxo::genesis(coin)]).fee_sat(900_000).pad(2_900).build()];
-    rig.push_as_stranger(1, &Vec::from_iter((9_000..9_005).map(junk)));
+    rig.push_as_stranger(builders, &Vec::from_iter((9_000..9_005).map(junk)));
     run_ms(&mut rig, 1_000);
     rig
 }

@@ -34,10 +34,19 @@ pub(super) fn test(
     if !may_replace {
         return Ok(own);
     }
+    if let Err(refusal @ Refusal { shortfall_sat: Some(own_sat), .. }) = &own
+        && !with_trial(package, reconciler, |trial| trial.may_replace(cx))
+    {
+        let shortfall_sat = with_trial(package, reconciler, |trial| trial.quote(*own_sat, cx))?;
+        return Ok(Err(Refusal { shortfall_sat, ..refusal.clone() }));
+    }
     Ok(match with_trial(package, reconciler, |trial| trial.verdict(cx))? {
         None => own,
         Some(Ok(verdict)) => {
+            // What the builders hold has no quote.
+            let quote = |own: &Refusal| own.shortfall_sat.filter(|_| verdict.accepted.has_added());
             own.map(|own| Passed { gain_sat: verdict.accepted.fee_gain_sat(), ..own })
+                .map_err(|own| Refusal { shortfall_sat: quote(&own), ..own })
         }
         Some(Err(refusal)) if own.as_ref().is_err_and(|own| asks_the_same(own, &refusal)) => own,
         Some(Err(refusal)) => {

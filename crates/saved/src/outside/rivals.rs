@@ -2,6 +2,8 @@
 //!
 //! A pooled one always is. Among those that are kept out, it is the latest that the builders do not refuse, since
 //! each had to pay for replacing the earlier ones. One that is not shown itself hides no other.
+//!
+//! The children of an unconfirmed version 3 transaction are rivals too.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, btree_map};
@@ -13,6 +15,7 @@ use ferro_pool::blockers::Subject;
 
 use super::may_be_outside;
 use crate::StorageError;
+use crate::ancestors::parents;
 use crate::calls::readable;
 use crate::catalog::RecordSlot;
 use crate::reconciler::Reconciler;
@@ -60,7 +63,9 @@ impl<'a> Contest<'a> {
         while let Some(at) = family.iter().position(|tx| needed.contains(&tx.txid())) {
             let tx = family.swap_remove(at);
             if !self.pool.contains(&tx.txid())
-                && (self.lacks_a_coin(&tx, &saved) || self.loses_a_coin(&tx)?)
+                && (self.lacks_a_coin(&tx, &saved)
+                    || self.loses_a_coin(&tx)?
+                    || self.loses_to_a_sibling(&tx)?)
             {
                 return Ok(None);
             }
@@ -120,6 +125,37 @@ impl<'a> Contest<'a> {
         Ok(false)
     }
 
+    fn loses_to_a_sibling(&mut self, tx: &Tx) -> Result<bool, StorageError> {
+        let is_unconfirmed = |coin: &OutPoint| tx.version() == 3 && self.chain.coin(coin).is_none();
+        let Some(parent) = tx.outpoints().find(is_unconfirmed).map(|coin| coin.txid) else {
+            return Ok(false);
+        };
+        let Self { reconciler, pool, .. } = *self;
+        let Some(&own) = best_of(reconciler, Subject::Tx(tx.txid())).first() else {
+            return Ok(false);
+        };
+        // It may have evicted a pooled sibling everywhere else.
+        if pool.key_of(&parent).is_some_and(|key| pool.cluster_of(key).count() > 1)
+            && doubt_of(reconciler, own) > 0
+        {
+            return Ok(true);
+        }
+        for slot in best_of(reconciler, Subject::Tx(parent)) {
+            if rank_of(reconciler, slot) >= rank_of(reconciler, own) {
+                break;
+            }
+            let record = reconciler.records.get(slot)?;
+            let mut txs = reconciler.shown_txs(slot, &record);
+            if let Some(child) = txs.find(|other| parents(other).any(|txid| txid == parent))
+                && child.txid() != tx.txid()
+                && self.may_be_shown(child.txid())?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn may_be_shown(&mut self, rival: Txid) -> Result<bool, StorageError> {
         if self.hidden.contains(&rival) {
             return Ok(false);
@@ -137,16 +173,29 @@ impl<'a> Contest<'a> {
 
 /// The first few open records that may spend `coin`, best first.
 pub(super) fn best_spenders(reconciler: &Reconciler, coin: OutPoint) -> Vec<RecordSlot> {
-    let open =
-        reconciler.records.catalog.find(Subject::Coin(coin)).filter(|(_, entry)| entry.is_open());
-    let is_taken = |slot| reconciler.records.cache.majority(slot) != Majority::Refuses;
-    let ranked = BTreeSet::from_iter(
-        open.map(|(slot, entry)| (Reverse((is_taken(slot), entry.recency())), slot)),
-    );
+    best_of(reconciler, Subject::Coin(coin))
+}
+
+fn best_of(reconciler: &Reconciler, subject: Subject) -> Vec<RecordSlot> {
+    let open = reconciler.records.catalog.find(subject).filter(|(_, entry)| entry.is_open());
+    let ranked = BTreeSet::from_iter(open.map(|(slot, _)| (rank_of(reconciler, slot), slot)));
     ranked.into_iter().take(MAX_RIVALS + 1).map(|(_, slot)| slot).collect()
 }
 
-/// The transactions of the records outside the pool that contest a coin of `txs`, or a coin of those in turn.
+/// The best record has the lowest.
+fn rank_of(reconciler: &Reconciler, slot: RecordSlot) -> impl Ord + use<> {
+    (doubt_of(reconciler, slot), Reverse(reconciler.records.catalog[slot].recency()))
+}
+
+fn doubt_of(reconciler: &Reconciler, slot: RecordSlot) -> u8 {
+    match reconciler.records.cache.majority(slot) {
+        Majority::Unknown | Majority::Holds => 0,
+        Majority::Disputes => 1,
+        Majority::Refuses => 2,
+    }
+}
+
+/// The transactions of the records outside the pool that are rivals of `txs`, or of those in turn.
 pub(super) fn contestants(
     reconciler: &Reconciler,
     mut txs: impl Iterator<Item = Tx>,
@@ -156,16 +205,17 @@ pub(super) fn contestants(
         return found;
     }
     let (mut contested, mut read, mut further) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
+    let mut seen_parents = BTreeSet::new();
     while let Some(tx) = txs.next().or_else(|| further.pop()) {
-        for coin in tx.outpoints() {
-            if contested.contains(&coin)
-                || catalog.double_spenders(tx.txid(), [coin].into_iter()).is_empty()
-            {
-                continue;
-            }
-            contested.insert(coin);
+        let coins = tx.outpoints().filter(|coin| {
+            !contested.contains(coin)
+                && !catalog.double_spenders(tx.txid(), [*coin].into_iter()).is_empty()
+                && contested.insert(*coin)
+        });
+        let shared = parents(&tx).filter(|txid| tx.version() == 3 && seen_parents.insert(*txid));
+        for subject in coins.map(Subject::Coin).chain(shared.map(Subject::Tx)) {
             let outside = catalog
-                .find(Subject::Coin(coin))
+                .find(subject)
                 .filter(|(_, entry)| entry.is_open() && may_be_outside(entry.state));
             for slot in readable(outside.map(|(slot, _)| slot).collect(), catalog) {
                 if read.insert(slot)

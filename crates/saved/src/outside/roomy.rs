@@ -11,7 +11,7 @@ use ferro_chain::{StandInVerifier, Tx, Txid};
 use ferro_delivery::Majority;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Bid, BidAccepted, Limits, Options, Pool, Reason, Refusal, SatRate};
-use ferro_relay::connected_parts;
+use ferro_relay::{childless, connected_parts};
 
 use crate::StorageError;
 use crate::catalog::{Catalog, Entry, RecordSlot, State};
@@ -40,9 +40,34 @@ impl Trial<'_> {
         &self,
         cx: &mut Context<'_>,
     ) -> Result<Option<Result<BidAccepted, Refusal>>, StorageError> {
-        if !self.may_replace(cx) {
-            return Ok(None);
+        if self.may_replace(cx) { self.replay(cx) } else { Ok(None) }
+    }
+
+    /// The quote for a package that meets no rival, and that the node's own pool finds `shortfall_sat` short. If the
+    /// builders hold it, or another rung in its place, a copy that pays that much more would have to replace that.
+    pub(crate) fn quote(
+        &self,
+        shortfall_sat: u64,
+        cx: &mut Context<'_>,
+    ) -> Result<Option<u64>, StorageError> {
+        let is_saved_outside = |txid| {
+            !cx.pool.contains(&txid)
+                && self.records.catalog.find(Subject::Tx(txid)).any(|(_, entry)| may_be_held(entry))
+        };
+        if !childless(self.txs).into_iter().all(is_saved_outside) {
+            return Ok(Some(shortfall_sat));
         }
+        Ok(match self.replay(cx)? {
+            None => Some(shortfall_sat),
+            Some(Ok(verdict)) => verdict.accepted.has_added().then_some(shortfall_sat),
+            Some(Err(refusal)) => refusal.shortfall_sat.map(|other| other.max(shortfall_sat)),
+        })
+    }
+
+    fn replay(
+        &self,
+        cx: &mut Context<'_>,
+    ) -> Result<Option<Result<BidAccepted, Refusal>>, StorageError> {
         let [clusters, families] = self.surroundings(cx)?;
         if families.is_empty() && self.ancestors.is_empty() {
             return Ok(None);
@@ -119,7 +144,9 @@ impl Trial<'_> {
         let (records, mut families) = (self.records, Vec::new());
         let is_doubted = match records.cache.majority(slot) {
             Majority::Refuses => return Ok(families),
-            Majority::Unknown => records.catalog[slot].submitter != Submitter::Wallet,
+            Majority::Unknown | Majority::Disputes => {
+                records.catalog[slot].submitter != Submitter::Wallet
+            }
             Majority::Holds => false,
         };
         let record = records.get(slot)?;

@@ -1,6 +1,7 @@
 //! Readers are never shown two transactions that spend one coin.
 
 use super::*;
+use crate::LadderSubmission;
 
 /// A pool that has room only for what pays more than 1,000 sat/vB.
 fn full_relay() -> Rig {
@@ -125,4 +126,63 @@ fn a_beaten_transaction_is_not_taken_for_its_parent_after_a_start() {
     for tx in [second, third] {
         assert_eq!(rig.saved.kept_out(tx.txid(), &rig.pool, &rig.chain).unwrap(), []);
     }
+}
+
+#[test]
+fn an_index_is_told_when_a_sibling_hides_a_child_and_when_that_ends() {
+    for is_confirmed in [false, true] {
+        let (mut rig, mut reader) = (full_relay(), Reader::default());
+        let parent = spend(&[coin(0)], 2_000).version(3).outputs(2).build();
+        let first = spend(&[Utxo::of(&parent, 0)], 2_000).version(3).build();
+        let second = spend(&[Utxo::of(&parent, 1), coin(1)], 9_000).version(3).build();
+        [&parent, &first].into_iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
+        reader.assert_sees(&mut rig, &[], &[&parent, &first]);
+        rig.submit(&[&second]).unwrap();
+        reader.assert_sees(&mut rig, &[], &[&parent, &second]);
+
+        if is_confirmed {
+            rig.mine(&[&parent]);
+            reader.assert_sees(&mut rig, &[], &[&first, &second]);
+        } else {
+            let cycler = spend(&[coin(1)], 800_000).build();
+            assert!(rig.relay(&[&cycler]));
+            rig.settle();
+            reader.assert_sees(&mut rig, &[&cycler], &[&parent, &first]);
+        }
+    }
+}
+
+/// The builders may refuse each of them, for a rival that this relay lacks.
+#[test]
+fn a_strangers_unanswered_pins_keep_no_claim_out() {
+    let mut rig = full_relay();
+    for nth in 1..4 {
+        let pin = spend(&[coin(0), coin(nth)], 300_000 * u64::from(nth)).pad(20_000).build();
+        rig.submit_as_stranger(&[&pin]).unwrap();
+    }
+    rig.submit_as_stranger(&[&spend(&[coin(0)], 3_000).build()]).unwrap();
+}
+
+#[test]
+fn a_part_of_a_waiting_package_has_no_quote() {
+    let mut rig = full_relay();
+    let parent = spend(&[coin(0)], 500).build();
+    let quote = |rig: &mut Rig| rig.submit(&[&parent]).err().and_then(|it| it.shortfall_sat);
+    assert!(quote(&mut rig).is_some());
+    let rungs = [2_000, 9_000].map(|fee_sat| spend(&[Utxo::of(&parent, 0)], fee_sat).build());
+    let (parents, children) = (vec![parent.clone()], rungs.to_vec());
+    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    assert_eq!(rig.state(&parent), Some(PackageState::Waiting));
+    assert_eq!(quote(&mut rig), None);
+}
+
+#[test]
+fn the_quote_for_a_lower_rung_pays_for_the_rung_that_waits() {
+    let mut rig = full_relay();
+    let rung = |fee_sat| spend(&[coin(0)], fee_sat).build();
+    let (parents, children) = (Vec::new(), [500, 9_000].map(rung).to_vec());
+    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    let quoted_sat = 500 + rig.submit(&[&rung(500)]).unwrap_err().shortfall_sat.unwrap();
+    rig.submit(&[&rung(quoted_sat - 1)]).unwrap_err();
+    rig.submit(&[&rung(quoted_sat)]).unwrap();
 }

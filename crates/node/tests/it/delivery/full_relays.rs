@@ -91,10 +91,14 @@ fn a_full_relay_answers_as_a_pool_with_room() {
 /// It has evicted some junk, so that nothing small slips in either.
 fn quite_full_relay() -> Rig {
     let mut rig = full_relay(true);
-    let junk = TxBuilder::new([Utxo::genesis(9_100)]).fee_sat(2_000_000).pad(3_800).build();
-    rig.push_as_stranger(FULL, &[vec![junk]]);
-    run_ms(&mut rig, 1_000);
+    evict_junk(&mut rig, FULL);
     rig
+}
+
+fn evict_junk(rig: &mut Rig, relay: usize) {
+    let junk = TxBuilder::new([Utxo::genesis(9_100)]).fee_sat(2_000_000).pad(3_800).build();
+    rig.push_as_stranger(relay, &[vec![junk]]);
+    run_ms(rig, 1_000);
 }
 
 #[test]
@@ -143,4 +147,42 @@ fn an_index_is_told_to_wait_until_the_records_of_an_undone_block_are_shown() {
         rig.turn(end).expect("it settles");
     }
     assert_eq!(shown(&rig, FULL, &txs).len(), txs.len());
+}
+
+#[test]
+fn the_builders_that_are_left_decide_which_rival_is_shown() {
+    for has_answered in [false, true] {
+        let (mut rig, relay) = (full_relay_of(2, true), 2);
+        evict_junk(&mut rig, relay);
+        let first = TxBuilder::new([0, 2].map(Utxo::genesis)).fee_sat(1_000).build();
+        let rival = TxBuilder::new([0, 1].map(Utxo::genesis)).fee_sat(3_000).build();
+        submit_at(&mut rig, relay, &[&first], true);
+        if has_answered {
+            submit_at(&mut rig, relay, &[&rival], true);
+        }
+        rig.kill(1, 0);
+        submit_at(&mut rig, relay, &[&rival], true);
+        hand(&mut rig, 0..1, &[&payment(1, 5_000)]);
+        run_ms(&mut rig, 8_000);
+        assert!(rig.node(0).pool().contains(&first.txid()));
+        assert_eq!(shown(&rig, relay, &[first.clone(), rival]), [first.txid()].into());
+    }
+}
+
+#[test]
+fn an_evicted_sibling_is_hidden_until_its_parent_confirms() {
+    // The dearer one gets into the relay's own pool.
+    for fee_sat in [3_000, 900_000] {
+        let mut rig = quite_full_relay();
+        let parent = TxBuilder::new([Utxo::genesis(0)]).version(3).outputs(2).fee_sat(500).build();
+        let children = [(0, 1_000), (1, fee_sat)].map(|(vout, fee_sat)| {
+            TxBuilder::new([Utxo::of(&parent, vout)]).version(3).fee_sat(fee_sat).build()
+        });
+        children.iter().for_each(|child| submit_at(&mut rig, FULL, &[&parent, child], true));
+        run_ms(&mut rig, 2_000);
+        assert_eq!(shown(&rig, FULL, &children), [children[1].txid()].into(), "{fee_sat}");
+        make_block(&mut rig, &[&parent]);
+        run_ms(&mut rig, 2_000);
+        assert_eq!(shown(&rig, FULL, &children).len(), 2, "{fee_sat}");
+    }
 }
