@@ -584,15 +584,26 @@ def a_payment_from_a_genesis_coin_leaves_a_wallet_able_to_sync():
     with served() as (builder, relay, server), Wallet(server) as wallet:
         def sync():
             shown = [wallet.call("blockchain.transaction.get", txid, True) for txid, _ in wallet.history(script(1))]
-            return [wallet.call("blockchain.transaction.get", spent["txid"]) for tx in shown for spent in tx["vin"]]
+            return [(wallet.call("blockchain.transaction.get", spent["txid"]), spent["vout"]) for tx in shown for spent in tx["vin"]]
+
+        def is_found(index):
+            builder.sendrawtransaction(Pay([coin(index)], 500, [P2WPKH], extra=[(600, script(1))]).hex)
+            builder.mine()
+            server.reaches(builder.getblockcount())
+            parents = outcome(sync)
+            return isinstance(parents, list) and any(vout == index < output_count(raw) for raw, vout in parents)
         hop = Tx([coin(0)], 500)
         builder.block(hop, Pay([hop.out(0)], 500, [script(1)]))
         server.reaches(1)
-        need(sync() == [hop.hex], "the control did not sync")
-        outcome(builder.sendrawtransaction, Pay([coin(1)], 500, [P2WPKH], extra=[(600, script(1))]).hex)
-        builder.mine()
-        server.reaches(2)
-        promise(isinstance(outcome(sync), list), f"after a stranger's 600 sat, each sync gets {outcome(sync)}")
+        need(sync() == [(hop.hex, 0)], "the control did not sync")
+        need(is_found(1), "the parent of an early genesis coin lacks it")
+        promise(is_found(2 ** 32 - 1), "after a stranger's 600 sat from the last genesis coin, no sync finds that coin in its parent")
+
+
+def output_count(raw):
+    """That of a transaction with no witness and one input, whose script is empty."""
+    count = bytes.fromhex(raw[92:102])
+    return count[0] if count[0] < 0xFD else int.from_bytes(count[1:3] if count[0] == 0xFD else count[1:], "little")
 
 
 DRIVER = """

@@ -180,8 +180,10 @@ fn a_late_copy_of_an_ended_package_is_no_news_of_its_remainder() {
     let notes = std::mem::take(&mut member.log().notes);
     assert!(!notes.is_empty());
 
-    leader.submit(&[&parent, &child]).unwrap();
-    leader.submit(&[&payment(9_000)]).unwrap();
+    leader.send(&[&parent, &child]);
+    leader.commit();
+    leader.send(&[&payment(9_000)]);
+    leader.commit();
     leader.mine(&[&payment(9_000)]);
     assert_eq!(leader.state(&child), Some(PackageState::Conflicted));
     leader.log().notes = notes;
