@@ -56,3 +56,33 @@ A third comparison, again with that seed, had a noisy host. No rescue was late, 
 | By sendrawtransaction | 3.39, 2.03, 3.70 | 3.21, 1.81, 1.64 |
 | Host CPU, s | 2748, 2383, 2385 | 2576, 2284, 2223 |
 | Wait for the host's CPUs, s | 289, 22, 108 | 373, 57, 158 |
+
+`taskset -c 0-23 ferro bench --seed 7201` and `taskset -c 24-31 ferro bench-saved --group --seed 7201` then ran side by side, again with the releases alternating. Both exited with 0 every time. The calm runs passed their gates and delivered everything, none of it late, and the refilled member had every package.
+
+| Runs 1, 2, 3 | 5c6418f6 | bcd92f3d |
+|---|---|---|
+| A rescue's p99, s (p50 always 0.153) | 0.181, 0.179, 0.179 | 0.179, 0.181, 0.180 |
+| The longest | 0.398, 0.238, 0.203 | 0.206, 0.217, 0.237 |
+| A payment's p50 | 0.298, 0.318, 0.339 | **0.405, 0.374, 0.365** |
+| Its p99 | 0.600, 0.581, 0.587 | **0.626, 0.724, 0.602** |
+| p50 to reply | 0.005, 0.005, 0.005 | 0.007, 0.007, 0.007 |
+| p99 to reply | 0.090, 0.083, 0.087 | 0.093, 0.092, 0.094 |
+| Relay's mean CPU, µs/tx | 29.5, 27.7, 26.8 | 27.8, 29.8, 28.0 |
+| The busiest relay's | 71.2, 70.6, 66.4 | **78.4, 80.0, 75.0** |
+| Builder's mean | 63.1, 62.2, 59.7 | **64.7, 69.7, 66.0** |
+| Relay's mean peak memory, MiB | 255, 258, 253 | 259, 259, 262 |
+| Builder's | 289, 285, 281 | 285, 284, 288 |
+| A group's saves in batches, a second | 12,295, 14,377, 13,489 | **10,399, 9,308, 11,230** |
+| CPU for a save, µs: leader | 122, 107, 113 | **143, 156, 134** |
+| followers | 82/84, 78/79, 78/77 | **99/102, 110/108, 94/92** |
+| gateway | 64, 63, 65 | 73, 80, 70 |
+| builder | 55, 47, 50 | 62, 67, 57 |
+| Refilling a member, s | 9.1, 6.5, 5.7 | 8.6, 11.3, 9.3 |
+| A save meanwhile, ms: p50 | 4.0, 4.6, 3.7 | 4.2, 5.9, 6.1 |
+| p99 | 106, 70, 33 | 109, **496**, 100 |
+| longest | 201, 213, 198 | 181, **667**, 157 |
+| Wall for both, s | 225, 222, 216 | **255, 269, 253** |
+| Host CPU, s | 2142, 2062, 2020 | 2199, 2335, 2182 |
+| Wait for the host's CPUs, s | 3, 20, 3 | 4, 73, 14 |
+
+By the medians, a group saves 23% fewer packages a second, and the pair of commands takes 33 s longer. Neither is traced to a change, and the two commands were not timed apart.
