@@ -10,6 +10,26 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 633 of 657 are fixed, and 9 are physical limits.
 
+## Open
+
+- A payment straight from a genesis coin numbered 128,000 or higher stops an ldk-node's on-chain wallet from syncing through `ferro electrum`, for good. Anyone can send one. ([Details](genesis-coin-stops-ldk.md))
+- Until a builder has answered for a stranger's waiting payment, a full relay can acknowledge a cheaper rival that spends only some of its coins. Check the receipts. ([Details](full-relay-forgets-an-unanswered-payment.md))
+- Behind a full carrier and a full builder, many rescues never reach a second builder that no courier can reach. Let every builder publish an address. ([Details](junked-rescues-never-pass-a-full-builder.md))
+- After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
+- If an old channel closes in a block that a pruning node skips by a snapshot, that channel's packages stay `unknown` and its armed records never end. Abandon them, or keep every block. ([Details](snapshot-hides-a-missed-close.md))
+- If half of the builders go down while they hold a waiting payment, a full relay can go on showing it after the others have gone back to its rival. Go by the receipts. ([Details](dead-builders-last-answer-still-counts.md))
+- A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
+- Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
+- If several of a relay's ladders share a parent, each pays the whole price of that parent's rival, although one would do. ([Details](every-ladder-pays-for-one-rival.md))
+- An attacker with many links to two relays in a row can hold a payment in gossip for 20 s or more. That matters only if neither your node nor an honest outbound peer has a courier, and the attacker stops the carriers too. ([Details](imitation-holds-a-rescue-in-gossip.md))
+- A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
+- While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
+- If an attacker cuts every courier and holds all but one of every node's outbound links, a rescue among 12,000 nodes is expected to take over ten seconds. Keep the courier on, or add a peer that is near a builder to `peers.addnode`. ([Details](one-honest-link-is-too-slow-at-full-size.md))
+- If a child outbids its conflict only with a relative's fee, gossip can bring that relative first, and the builders then refuse the child. Let each child pay for its own conflicts. ([Details](relays-split-a-package.md))
+- A node that is killed between a ladder's climb and its write comes back on the lower rung. No status or event has named the higher one, unless the write took over 5 s. ([Details](rung-is-lost-on-a-sound-disk.md))
+
+## All
+
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
 | [abandonarmed-ends-a-groups-fired-justice](abandonarmed-ends-a-groups-fired-justice.md) | 1 | lost data | fixed |
