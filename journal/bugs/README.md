@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-633 of 657 are fixed, and 9 are physical limits.
+639 of 663 are fixed, and 9 are physical limits.
 
 ## Open
 
@@ -42,6 +42,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | fixed |
 | [backup-omits-large-records](backup-omits-large-records.md) | 1 | lost data | fixed |
 | [backup-without-an-id-passes-for-the-nodes-own](backup-without-an-id-passes-for-the-nodes-own.md) | 1 | lost data | fixed |
+| [batch-abandons-the-submission-behind-it](batch-abandons-the-submission-behind-it.md) | 1 | lost data | fixed |
 | [bump-ends-more-than-it-replaces](bump-ends-more-than-it-replaces.md) | 1 | lost data | fixed |
 | [bump-misses-a-groups-fresh-firing](bump-misses-a-groups-fresh-firing.md) | 1 | lost data | fixed |
 | [catching-up-leaves-no-remainder](catching-up-leaves-no-remainder.md) | 1 | lost data | fixed |
@@ -135,6 +136,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | fixed |
 | [waiting-child-of-a-hidden-parent-stops-the-electrum-index](waiting-child-of-a-hidden-parent-stops-the-electrum-index.md) | 1 | security, crash or hang | fixed |
 | [waiting-record-is-replaced-for-nothing](waiting-record-is-replaced-for-nothing.md) | 1 | security, broken promise | fixed |
+| [batch-brings-back-a-bumped-payment](batch-brings-back-a-bumped-payment.md) | 1 | wrong answer | fixed |
 | [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
 | [copies-ended-apart-come-back-together](copies-ended-apart-come-back-together.md) | 1 | wrong answer | fixed |
 | [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
@@ -190,6 +192,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | fixed |
 | [armed-ladders-bid-against-each-other](armed-ladders-bid-against-each-other.md) | 1 | broken promise | fixed |
 | [backfilling-node-blinds-a-lightning-node](backfilling-node-blinds-a-lightning-node.md) | 1 | broken promise | fixed |
+| [batchs-bump-misses-its-own-arming](batchs-bump-misses-its-own-arming.md) | 1 | broken promise | fixed |
+| [bump-with-the-parent-fires-an-armed-ladder](bump-with-the-parent-fires-an-armed-ladder.md) | 1 | broken promise | fixed |
 | [cheap-ladder-makes-ladders-fight](cheap-ladder-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | fixed |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | fixed |
@@ -211,6 +215,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [late-follower-raises-a-ladder](late-follower-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [later-backup-leaves-a-superseded-payment-live](later-backup-leaves-a-superseded-payment-live.md) | 1 | broken promise | fixed |
 | [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |
+| [leaderless-member-raises-a-parked-ladder](leaderless-member-raises-a-parked-ladder.md) | 1 | broken promise | fixed |
 | [leaders-ladder-outbids-a-followers-parked-bump](leaders-ladder-outbids-a-followers-parked-bump.md) | 1 | broken promise | fixed |
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
@@ -281,6 +286,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
 | [forming-a-group-clears-a-loss](forming-a-group-clears-a-loss.md) | 2 | wrong answer | fixed |
 | [full-armed-quota-raises-no-alarm](full-armed-quota-raises-no-alarm.md) | 2 | wrong answer | fixed |
+| [full-group-takes-a-short-bump](full-group-takes-a-short-bump.md) | 2 | wrong answer | fixed |
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
 | [full-relay-forgets-an-unanswered-payment](full-relay-forgets-an-unanswered-payment.md) | 2 | wrong answer | **open** |
 | [full-relay-quotes-a-bump-too-low](full-relay-quotes-a-bump-too-low.md) | 2 | wrong answer | fixed |

@@ -66,6 +66,10 @@ impl Call {
         self.is_rescue() || self.class == Class::Payment
     }
 
+    pub fn is_arming(&self) -> bool {
+        matches!(self.method.as_str(), "armpackage" | "armladder")
+    }
+
     /// Whether it is a submission that goes by courier.
     pub fn is_rescue(&self) -> bool {
         self.class == Class::Rescue

@@ -114,7 +114,9 @@ async fn answer_locally(gateway: &Gateway, call: &Call) -> Outcome {
 /// `first`, with as many of the calls behind it as are alike and fit.
 fn take_run(first: Call, rest: &mut Peekable<vec::IntoIter<Result<Call, RpcError>>>) -> Vec<Call> {
     let (class, most) = company(&first);
-    let is_alike = |call: &Call| company(call) == (class, most);
+    // A bump ends an armed record only if it is sent once the gateway knows of that record's entry.
+    let arms = first.is_arming();
+    let is_alike = |call: &Call| company(call) == (class, most) && call.is_arming() == arms;
     let (mut bytes, mut run) = (first.size_bytes(), vec![first]);
     let fits =
         |call: &Call, bytes: usize| is_alike(call) && bytes + call.size_bytes() <= BYTES_AT_ONCE;

@@ -2,6 +2,8 @@
 //!
 //! One by txid is saved as a tombstone, which ends whatever such a member has fired. A channel may have a million
 //! rows, so those get their tombstones only if some member has not applied their end.
+//!
+//! Until its rows have gone, an abandonment has no place in the line. So the calls behind it in its batch wait here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +15,7 @@ use super::catalog::Entry;
 use super::record::Premise;
 use super::watch::{WatchChange, after_some_effect};
 use super::{Context, Request, Saved, Sequence};
-use crate::{CallId, Ending, Reply, Routing, StorageError};
+use crate::{BatchId, CallId, Ending, Reply, Routing, StorageError};
 
 const TOMBSTONES_AT_ONCE: usize = 256;
 
@@ -23,6 +25,19 @@ pub(super) struct Disarming {
     calls: BTreeMap<CallId, Call>,
     /// Those whose stage is over.
     due: Vec<CallId>,
+    batches: BTreeMap<BatchId, Batch>,
+    /// Those in which no abandonment is still ending rows.
+    due_batches: Vec<BatchId>,
+}
+
+/// A batch with abandonments that have yet to enter the line.
+#[derive(Default)]
+struct Batch {
+    /// How many of them are ending rows.
+    disarming: usize,
+    /// Whether one must be sent again, and so the calls behind it too.
+    is_halted: bool,
+    behind: Vec<(CallId, Request, Sequence)>,
 }
 
 struct Call {
@@ -46,6 +61,7 @@ impl Disarming {
     pub fn begin(&mut self, id: CallId, txid: Option<Txid>, sequence: Sequence) {
         let (txids, is_of_channel) =
             (Vec::from_iter(txid.map(|txid| (txid, None))), txid.is_none());
+        sequence.batch.inspect(|batch| self.batches.entry(*batch).or_default().disarming += 1);
         self.calls
             .insert(id, Call { stage: Stage::Rows, sequence, txids, is_of_channel, reply: None });
     }
@@ -53,6 +69,13 @@ impl Disarming {
     /// Takes any reply, and returns what its client is to get now.
     pub fn pass_on(&mut self, (id, reply): (CallId, Reply)) -> Option<(CallId, Reply)> {
         let Some(call) = self.calls.get_mut(&id) else { return Some((id, reply)) };
+        if let (Stage::Rows, Some(id)) = (&call.stage, call.sequence.batch) {
+            let batch = self.batches.get_mut(&id).expect("it was counted when it began");
+            batch.disarming -= 1;
+            batch.is_halted |= call.sequence.routing.is_some()
+                && matches!(reply, Reply::NotLeader | Reply::Void { .. } | Reply::Undecided);
+            self.due_batches.extend((batch.disarming == 0).then_some(id));
+        }
         let last = match (&mut call.stage, reply) {
             (Stage::Rows, Reply::Watching(Ok(_))) => None,
             (Stage::Members, Reply::Behind(_)) if !call.txids.is_empty() => None,
@@ -76,14 +99,49 @@ impl Disarming {
     }
 
     pub fn poll_timeout(&self) -> Moment {
-        if self.due.is_empty() { Moment::NEVER } else { Moment::START }
+        if self.due.is_empty() && self.due_batches.is_empty() {
+            Moment::NEVER
+        } else {
+            Moment::START
+        }
     }
 }
 
 impl Saved {
-    pub(super) fn disarm(&mut self, id: CallId, txid: Txid, sequence: Sequence) {
-        self.watcher.handle_call(id, WatchChange::disarm(txid), sequence.routing);
-        self.disarming.begin(id, Some(txid), sequence);
+    /// Lets a call end its rows, or wait for those before it in its batch to, or else enter the line.
+    pub(super) fn disarm_or_enter(
+        &mut self,
+        id: CallId,
+        (request, sequence): (Request, Sequence),
+        cx: &mut Context<'_>,
+    ) {
+        let is_armed = matches!(request, Request::Abandon(txid) if self.may_be_armed(txid));
+        let batch = sequence.batch.and_then(|batch| self.disarming.batches.get_mut(&batch));
+        // Neighbours end their rows together, and then enter the line in order.
+        match (batch.filter(|batch| !is_armed || !batch.behind.is_empty()), request) {
+            (Some(batch), request) => batch.behind.push((id, request, sequence)),
+            (None, Request::Abandon(txid)) if is_armed => {
+                self.watcher.handle_call(id, WatchChange::disarm(txid), sequence.routing);
+                self.disarming.begin(id, Some(txid), sequence);
+            }
+            (None, request) => {
+                self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx)
+            }
+        }
+    }
+
+    /// Begins the next stage of each call that is due, and lets in the calls that have waited for that.
+    pub(super) fn advance_disarming(&mut self, cx: &mut Context<'_>) {
+        self.begin_stages(cx);
+        for id in std::mem::take(&mut self.disarming.due_batches) {
+            let batches = &mut self.disarming.batches;
+            let over = batches.extract_if(id..=id, |_, batch| batch.disarming == 0).next();
+            let Some((_, Batch { is_halted, behind, .. })) = over else { continue };
+            is_halted.then(|| self.calls.halt_batch(id));
+            for (id, request, sequence) in behind {
+                self.enter(id, request, sequence, cx);
+            }
+        }
     }
 
     /// Ends what this member alone has fired of the rows that an entry has just abandoned. Their tombstones may never
@@ -107,8 +165,7 @@ impl Saved {
         Ok(())
     }
 
-    /// Begins the next stage of each call that is due.
-    pub(super) fn advance_disarming(&mut self, cx: &mut Context<'_>) {
+    fn begin_stages(&mut self, cx: &mut Context<'_>) {
         let after = self.highest_index();
         let Self { disarming, watcher, calls, reconciler, .. } = self;
         for id in std::mem::take(&mut disarming.due) {

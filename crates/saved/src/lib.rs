@@ -231,11 +231,7 @@ impl Saved {
             }
             Submitter::Stranger => Timestamp::default(),
         };
-        let sequence = Sequence { least_stamp, ..sequence };
-        match request {
-            Request::Abandon(txid) if self.may_be_armed(txid) => self.disarm(id, txid, sequence),
-            _ => self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx),
-        }
+        self.disarm_or_enter(id, (request, Sequence { least_stamp, ..sequence }), cx);
     }
 
     /// Saves an ancestor that the next imports will need.

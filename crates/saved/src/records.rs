@@ -218,7 +218,9 @@ impl Records {
         let Ok(record) = self.get(slot) else { return true };
         let coins = record.submitted_txs().flat_map(Tx::outpoints);
         let rivals = coins.flat_map(|coin| self.catalog.find(Subject::Coin(coin)));
-        let parked = rivals.filter(|(_, entry)| entry.is_in_doubt).map(|(slot, _)| slot);
+        let own = &self.catalog[slot];
+        let is_later = |entry: &Entry| own.serial.is_logged() || entry.timestamp > own.timestamp;
+        let parked = rivals.filter(|(_, it)| it.is_in_doubt && is_later(it)).map(|(slot, _)| slot);
         let mut parked = BTreeSet::from_iter(parked).into_iter().map(|slot| self.get(slot).ok());
         parked.any(|bump| bump.is_none_or(|bump| supersedes(&bump, &record, |_| Some(0))))
     }

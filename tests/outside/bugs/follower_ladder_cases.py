@@ -4,7 +4,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import fault_cases
 from groups_cases import Group, fee_at, hexes, is_success, outcome, rungs_of, state
-from harness import CASES, Tx, case, coin, happens, need, promise, run_cases, wait
+from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
+from remainder_cases import saved
+from storage_cases import pair
 
 CASES.clear()  # those of the imported files
 
@@ -246,6 +248,80 @@ def fresh_firing_does_not_outbid_its_acknowledged_bump():
     need(set(after_bumps_of_firings(0.7)) == {2_500}, "the control outbid a bump")
     fees = after_bumps_of_firings(0)
     promise(set(fees) == {2_500}, f"{fees.count(100_000)} of {len(fees)} bumps were outbid by the ladders that they ended")
+
+
+def fee_after_a_parent_and_a_bump(server, builder, blocks):
+    """One package has an armed ladder's parent, and a bump of 3,000 sat that spends all of that ladder's coins."""
+    parent = Tx([coin(blocks)], 1_000)
+    rungs, bump = rungs_of(parent.out(0)), Tx([parent.out(0)], 3_000, outputs=2)
+    saved(server.armladder([], hexes(rungs), blocks))
+    time.sleep(0.5)
+    server.accept(parent, bump)
+    time.sleep(2)
+    return fee_at(builder, [bump, *rungs])
+
+
+@case
+def package_with_the_parent_and_a_bump_fires_no_armed_ladder():
+    """spec.md §5: a later package that spends from each missing parent supersedes an armed record, which "then ends at once"."""
+    with Net(relays=1) as (builder, relay):
+        pair(builder, relay)
+        need(fee_after_a_parent_and_a_bump(relay, builder, 1) == 3_000, "a lone node paid a rung")
+    with Group(delay=0.01) as group:
+        group.settled()
+        need(fee_after_a_parent_and_a_bump(group.gateway, group.builder, 100) == 3_000, "the control, whose deadline is far, paid a rung")
+        fee = fee_after_a_parent_and_a_bump(group.gateway, group.builder, 1)
+    promise(fee == 3_000, f"the bump of 3000 sat was acknowledged, and the builder holds the ended ladder's rung of {fee}")
+
+
+@case
+def parked_package_with_the_parent_and_a_bump_is_not_outbid_by_the_armed_ladder():
+    """The same, with a far deadline and no leader. The control sends the parent before the members die."""
+    def paid_sat(is_together):
+        with Group() as group:
+            parent = Tx([coin(0)], 1_000)
+            rungs, bump = rungs_of(parent.out(0)), Tx([parent.out(0)], 3_000, outputs=2)
+            saved(group.gateway.armladder([], hexes(rungs), 100))
+            if not is_together:
+                group.gateway.accept(parent)
+            time.sleep(1)
+            [it.kill() for it in group.settled()[:2]]
+            time.sleep(3)
+            outcome(lambda: group.gateway.submitpackage(hexes([parent, bump]), 0))
+            time.sleep(3)
+            return fee_at(group.builder, [bump, *rungs])
+    need(paid_sat(False) == 3_000, "the control did not deliver the bump")
+    paid = paid_sat(True)
+    promise(paid == 3_000, f"the survivor sent the bump of 3000 sat, and then outbid it with a rung of {paid}")
+
+
+@case
+def member_that_has_lost_its_leader_raises_no_parked_ladder():
+    """spec.md §6: "Of the members' pools, only the leader's or a builder's raises a ladder." One member alone has room for a dead pin."""
+    def paid_sat(is_cut_off):
+        small = "[pool]\nmax_vbytes = 150000\n"
+        with Group(settings=small) as group:
+            builder, gateway = group.builder, group.gateway
+            builder.stop(), builder.start(settings=small).reaches(1)
+            *rest, roomy = group.settled()
+            roomy.stop()
+            (roomy.dir / "node.toml").write_text((roomy.dir / "node.toml").read_text().replace(small, ""))
+            roomy.again()
+            need((leader := group.settled()[0]) is not roomy, "the wrong member leads")
+            pin, rungs = Tx([coin(0)], 120_000, pad=60_000), [Tx([coin(0)], 2_000 << n) for n in range(10)]
+            builder.accept(pin), builder.abandonpackage(pin.txid)
+            wait(lambda: all(it.holds(pin) for it in group.members), "the pin to spread")
+            builder.accept(Tx([coin(1)], 500_000, pad=95_000))
+            wait(lambda: not any(it.holds(pin) for it in [builder, *rest]), "the pin's eviction")
+            group.cut(roomy, rest, is_cut_off)
+            time.sleep(3)
+            group.wires[gateway, leader].delay = 0.15  # so that the gateway also parks the call
+            saved(gateway.submitladder([], hexes(rungs), 1_000))
+            time.sleep(3)
+            return fee_at(builder, rungs)
+    need(paid_sat(False) == 2_000, "the control climbed")
+    paid = paid_sat(True)
+    promise(paid == 2_000, f"neither the leader nor the builder has a rival, 2000 sat makes the next block, and it pays {paid}")
 
 
 if __name__ == "__main__":

@@ -7,12 +7,14 @@
 use std::collections::VecDeque;
 
 use ferro_chain::Tx;
+use ferro_pool::SignatureCheck;
 use ferro_wire::Moment;
 use smallvec::SmallVec;
 
 use super::apply::{admit, apply, offer_added, revise_record_state};
 use super::draft::{PendingRecord, Then};
 use super::effects::{Save, remainders};
+use super::grounds::Grounds;
 use super::horizon::Horizon;
 use super::line::Ticket;
 use super::pairing::Paired;
@@ -231,12 +233,17 @@ impl Calls {
         }
         // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
         let horizon = self.sequencer.horizon(saving.call.position, reconciler);
-        if !saving.still_holds(&horizon, reconciler, cx) {
+        let holds = match saving.still_holds(&horizon, reconciler, cx) {
+            true => self.has_same_grounds(&saving, reconciler, cx),
+            false => Ok(false),
+        };
+        if let Ok(false) = holds {
             self.retract(ticket, saving, reconciler);
             return false;
         }
         // The answers of its first check may have been lost meanwhile, or it may have come to need more.
-        if let Some(check) = cx.pool.signature_check(&saving.draft.unverified(), cx.chain) {
+        let check = || cx.pool.signature_check(&saving.draft.unverified(), cx.chain);
+        if let Some(check) = holds.err().or_else(check) {
             self.checks.push(check, Checking::Call(ticket, Step::Finish(saving)));
             return false;
         }
@@ -266,6 +273,22 @@ impl Calls {
             Err(refusal) => self.undo(saving.call.id, *refusal, saving.entries, reconciler, cx),
         }
         true
+    }
+
+    /// Judges a call again if its [`Grounds`] may have moved. That may need signatures verified first.
+    fn has_same_grounds(
+        &mut self,
+        Saving { call, draft, .. }: &Saving,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<bool, SignatureCheck> {
+        if !Grounds::may_have_moved(draft, reconciler, cx) {
+            return Ok(true);
+        }
+        let paired = self.pair_and_verify(call, reconciler, cx)?;
+        let horizon = self.sequencer.horizon(call.position, reconciler);
+        let now = PendingRecord::of(paired, &horizon, reconciler, cx);
+        Ok(now.is_ok_and(|now| Grounds::of(draft).hold_in(&Grounds::of(&now))))
     }
 
     fn retract(&mut self, ticket: Ticket, saving: Box<Saving>, reconciler: &mut Reconciler) {

@@ -3,7 +3,9 @@
 //! Its wallet was told long ago that it is saved, so no pool, quota or leader has a say. It is offered at once,
 //! and written in the background. In a group each member parks it, and the leader adopts one of those.
 
-use ferro_chain::{Tx, Txid};
+use std::collections::BTreeSet;
+
+use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
@@ -14,7 +16,7 @@ use super::draft::{body_of, imported_progress, settled_state};
 use super::effects::Save;
 use super::horizon::rise_above_kin;
 use super::import::{slot_of_kin, take_over};
-use super::relations::Handle;
+use super::relations::{Handle, spenders, value_now};
 use super::survey::Survey;
 use super::witnesses::keep_best;
 use crate::StorageError;
@@ -28,6 +30,7 @@ use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
 use crate::record::{Fired, Record, RecordKind, Terms, Timestamp};
 use crate::records::Records;
+use crate::supersede::supersedes;
 
 /// How an armed record stands to the ordinary ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +57,30 @@ impl Calls {
         if let Err(error) = saved {
             tracing::error!(%error, "an armed package cannot be offered");
         }
+    }
+
+    /// Whether a call that this member has proposed or parked is about to end an armed ladder. That call may have
+    /// brought the ladder's parent, and a rung that has outbid it cannot be taken back.
+    pub(crate) fn is_ending(
+        &self,
+        fired: &Fired,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> bool {
+        if cx.log.is_none() || fired.children.is_empty() {
+            return false;
+        }
+        let (armed, records) = (fired.record(fired.fuse.armed_at, 0), &reconciler.records);
+        let value_sat = |coin: &OutPoint| value_now(coin, reconciler, cx);
+        let ends = |call: &Record| {
+            fired.yields_to(call, u64::MAX, records) && supersedes(call, &armed, value_sat)
+        };
+        let coins = armed.submitted_txs().flat_map(Tx::outpoints);
+        let rivals = coins.flat_map(|coin| spenders(coin, &records.catalog));
+        let parked = rivals.filter(|(_, entry)| entry.is_in_doubt && entry.is_wanted());
+        let mut parked = BTreeSet::from_iter(parked.map(|(slot, _)| slot)).into_iter();
+        self.proposed_around(&armed).any(ends)
+            || parked.any(|slot| records.get(slot).is_ok_and(|call| ends(&call)))
     }
 
     /// The next in the one order of all calls.
@@ -168,15 +195,20 @@ impl Fired {
         let is_bump = || {
             let armed = self.record(self.fuse.armed_at, 0);
             let later = records.get(slot_of_kin(entry, &armed, &records.catalog)?).ok()?;
-            // A call that was held up on its way is stamped when it arrives. None is late for an imported row.
-            let is_late = records.catalog.is_of_member()
-                && self.fuse.call_index > 0
-                && entry.index() > self.index
-                && later.after.is_some_and(|after| after < self.index);
-            Some(!is_late && later.may_end_armed(&armed, &self.fuse.awaited))
+            Some(self.yields_to(&later, entry.index(), records))
         };
         entry.timestamp > self.fuse.armed_at
             && (entry.kind == RecordKind::Abandonment || is_bump() == Some(true))
+    }
+
+    /// Whether the record of a call, which has this index, comes after its arming and takes its stake.
+    fn yields_to(&self, later: &Record, index: u64, records: &Records) -> bool {
+        // A call that was held up on its way is stamped when it arrives. None is late for an imported row.
+        let is_late = records.catalog.is_of_member()
+            && self.fuse.call_index > 0
+            && index > self.index
+            && later.after.is_some_and(|after| after < self.index);
+        !is_late && later.may_end_armed(&self.record(self.fuse.armed_at, 0), &self.fuse.awaited)
     }
 
     fn bare_body(&self) -> Body {

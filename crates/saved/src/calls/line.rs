@@ -159,7 +159,11 @@ impl<T> CallQueue<T> {
 
     /// Halts the calls behind this one in its batch, even those that have yet to arrive.
     pub(super) fn halt_batch(&mut self, ticket: Ticket, halt: Halt) {
-        self.halted.extend(self.places[&ticket].batch.map(|batch| (batch, halt)));
+        self.places[&ticket].batch.inspect(|batch| self.halt(*batch, halt));
+    }
+
+    pub(super) fn halt(&mut self, batch: BatchId, halt: Halt) {
+        self.halted.insert(batch, halt);
         if self.halted.len() > MAX_HALTED {
             self.halted.pop_first();
         }

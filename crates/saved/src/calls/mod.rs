@@ -6,7 +6,7 @@
 //! | Add remembered parents, and verify signatures | [`pairing`], [`refused`], and here |
 //! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`witnesses`], [`strangers`], [`quota`] |
 //! | Find what it repeats and ends | [`horizon`], [`survey`], [`relations`] |
-//! | Make the [`effects`] durable | [`direct`] on a lone node, and [`member`] in a group |
+//! | Make the [`effects`] durable | [`direct`] and [`grounds`] on a lone node, and [`member`] in a group |
 //! | Let them change the records | [`mod@apply`] |
 //!
 //! After a [`salvage`], what they have ended is worked out again. [`firing`] saves a record without a call.
@@ -16,6 +16,7 @@ mod direct;
 mod draft;
 mod effects;
 pub(super) mod firing;
+mod grounds;
 mod horizon;
 mod import;
 mod line;
@@ -44,7 +45,7 @@ use super::context::{ClientPackage, Context};
 use super::reconciler::Reconciler;
 use super::record::{Submitter, Timestamp};
 use super::settings::SavedSettings;
-use crate::{CallId, Reply, StorageError};
+use crate::{BatchId, CallId, Reply, StorageError};
 use direct::{Direct, Saving};
 use draft::ancestors_kept_out;
 use horizon::{Position, Sequencer};
@@ -155,6 +156,11 @@ impl Calls {
         let call = Waiting { id, request, submitter, position, is_adoption: false, is_free };
         let ready = self.line.enter(footprint, batch, Step::Judge(call));
         self.advance(ready, reconciler, cx);
+    }
+
+    /// A call of this batch that is not in the line must be sent again, so those that are must have no effect.
+    pub(super) fn halt_batch(&mut self, batch: BatchId) {
+        self.line.halt(batch, Halt::NotLeader);
     }
 
     pub(super) fn is_idle(&self) -> bool {

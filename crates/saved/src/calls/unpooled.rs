@@ -10,6 +10,7 @@ use crate::StorageError;
 use crate::context::{ClientPackage, Context};
 use crate::outside::roomy::Trial;
 use crate::reconciler::Reconciler;
+use crate::record::Record;
 
 /// A package that both pools take.
 pub(super) struct Passed {
@@ -76,6 +77,12 @@ pub(super) fn refusal(
 ) -> Option<Refusal> {
     with_trial(package, reconciler, |trial| trial.may_replace(cx)).then_some(())?;
     test(package, reconciler, cx).ok()?.err()
+}
+
+/// Whether any rung of a ladder may have such rivals.
+pub(super) fn may_meet_rivals(ladder: &Record, reconciler: &Reconciler, cx: &Context<'_>) -> bool {
+    let rungs = ClientPackage::new(ladder.submitted_txs().cloned().collect(), Vec::new(), None);
+    with_trial(&rungs, reconciler, |trial| trial.may_replace(cx))
 }
 
 fn asks_the_same(own: &Refusal, other: &Refusal) -> bool {

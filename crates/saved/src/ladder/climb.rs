@@ -50,8 +50,10 @@ pub(crate) struct Climb {
     pub(super) asked: u8,
     /// The tip at which most of them said that they hold another ladder in its place.
     behind_at_height: Option<u32>,
-    /// The rung that this member's pool picked when it was parked, until it may [start there](super::consent).
+    /// The highest rung on which a parked ladder may [start without a leader](super::consent).
     pub opening: Option<u8>,
+    /// Whether builders have ever held a rung of it. From then on a refusal calls for a climb.
+    was_held: bool,
     /// Since when this follower has waited for its leader to let it go to the top.
     pub(super) pressed_since: Option<Moment>,
     pub trust: Trust,
@@ -80,6 +82,7 @@ impl Climb {
             is_held_regardless: false,
             acceptable_on: None,
             opening: None,
+            was_held: false,
             pressed_since: None,
             trust: Trust::default(),
             steady_until,
@@ -117,6 +120,11 @@ impl Climb {
         let lacks =
             self.progress.counted_height.is_some() && self.progress.base != cx.heights.all();
         self.since.filter(|_| lacks).map(|[since, _]| since)
+    }
+
+    /// Whether it is parked, and has yet to find a rung that the builders take.
+    pub fn is_opening(&self) -> bool {
+        self.opening.is_some() && !self.was_held
     }
 
     pub fn is_on_top(&self) -> bool {
@@ -260,6 +268,9 @@ impl Climb {
             self.outbid(rung, cx);
         }
         self.asked = self.asked.max(rung);
+        if self.is_opening() {
+            self.opening = self.opening.max(Some(rung));
+        }
         is_put_off
     }
 
@@ -274,6 +285,7 @@ impl Climb {
         self.trust.hear(record, receipts, cx.clock.now);
         let answers = receipts.holding + receipts.refusing.len();
         self.is_held = (answers > 0).then_some(2 * receipts.holding >= answers);
+        self.was_held |= receipts.holding > 0 && receipts.refusing.is_empty();
         self.is_held_regardless =
             self.acceptable_on.is_none() && receipts.holding == answers.max(1);
         self.behind_at_height = (2 * behind > answers).then(|| cx.tip_height());

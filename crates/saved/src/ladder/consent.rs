@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use ferro_wire::courier::Priority;
+
 use super::climb::Climb;
 use crate::catalog::Entry;
 use crate::chain_status::Outlook;
@@ -43,11 +45,13 @@ impl Consent {
         } else {
             outlook.choices().find(|rung| *rung >= climb.least()).unwrap_or(chosen).min(chosen)
         };
-        let is_follower = has_leader && !log.is_leading() && entry.serial.is_logged();
+        // Gossip can bring an armed ladder's parent ahead of the entry that has both that and a bump.
+        let is_follower =
+            has_leader && !log.is_leading() && (entry.serial.is_logged() || entry.was_armed);
         climb.pressed_since = is_pressing.then(|| climb.pressed_since.unwrap_or(cx.clock.now));
         if climb.pressed_since.is_some_and(|at| !is_follower || at + LEADERS_TIME <= cx.clock.now) {
             highest = wanted;
-        } else if let Some(opening) = climb.opening.take_if(|_| has_tip && !has_leader) {
+        } else if let Some(opening) = climb.opening.filter(|_| has_tip && !has_leader) {
             // A rescue needs no leader, and a ladder's first rung is no climb.
             return Self { to_show: chosen.min(highest.max(opening.into())), to_ask: None };
         }
@@ -60,4 +64,12 @@ impl Consent {
         let to_ask = (can_ask && wanted > highest).then_some(wanted as u8);
         Self { to_show: chosen.min(highest), to_ask }
     }
+}
+
+/// Where a parked ladder may start before any builder has refused it. A relay's pool may have a rival that the builders
+/// have dropped, so that only says which rung pays their price.
+pub(crate) fn opening_rung(record: &Record, chosen: usize, cx: &Context<'_>) -> u8 {
+    let price = Priority::from(cx.going_price);
+    let paying = record.rungs().iter().position(|rung| rung.priority >= price);
+    paying.filter(|_| !cx.is_builder).unwrap_or(chosen) as u8
 }

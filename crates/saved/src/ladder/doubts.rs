@@ -53,7 +53,8 @@ impl Doubts {
     ) {
         let (now, rung) = (cx.clock.now, climb.shown());
         let since = self.end(slot).filter(|old| old.rung == rung).map_or(now, |old| old.since);
-        let is_follower = cx.log.as_ref().is_some_and(|log| !log.is_leading());
+        let log = cx.log.as_ref().filter(|log| log.leader().is_some() || !climb.is_opening());
+        let is_follower = log.is_some_and(|log| !log.is_leading());
         let patience = Patience {
             for_gossip: now < since + FOR_GOSSIP,
             for_the_leader: is_follower && now < since + FOR_THE_LEADER,

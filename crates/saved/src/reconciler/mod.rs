@@ -29,7 +29,7 @@ use super::disk::progress::Progress;
 use super::event::{EventKind, Events};
 use super::ladder::choice::{Contender, review};
 use super::ladder::climb::Climb;
-use super::ladder::consent::Consent;
+use super::ladder::consent::{Consent, opening_rung};
 use super::ladder::fellows::Fellows;
 use super::ladder::{Alarm, Ladders};
 use super::log_requests::LogRequests;
@@ -536,7 +536,7 @@ impl Reconciler {
         let entry = &self.records.catalog[slot];
         let is_opening =
             entry.is_parked() && entry.state == State::Unjudged && (is_new || entry.was_armed);
-        let is_first_call = (is_opening || climb.opening.is_some())
+        let is_first_call = (is_opening || climb.is_opening())
             && !entry.was_armed
             && record.repeats_since == Timestamp(0);
         let ladder = Contender { record, outlook, siblings, fellows, is_first_call };
@@ -555,8 +555,10 @@ impl Reconciler {
             }
             choice.rung = rung;
         } else if let Some(log) = cx.log.as_deref() {
-            climb.opening =
-                climb.opening.or((is_opening && climb.least() == 0).then_some(choice.rung as u8));
+            if is_opening && climb.least() == 0 {
+                climb.opening.get_or_insert(opening_rung(record, choice.rung, cx));
+            }
+            climb.opening.take_if(|_| self.records.has_parked_bump(slot));
             let wish = (choice.rung, is_pressing);
             let consent = Consent::of((entry, record, outlook), &mut climb, wish, log, cx);
             self.log_requests.climbs.extend(consent.to_ask.map(|rung| (entry.serial, rung)));

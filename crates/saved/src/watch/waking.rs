@@ -48,6 +48,8 @@ pub(super) struct Waking {
     round: (Slot, Moment),
     keep_blocks: u32,
     held_until: Moment,
+    /// The ladders that wait for a call which is about to end them, and when they are next checked.
+    put_off: (BTreeSet<Slot>, Moment),
 }
 
 /// The parts that a check works on.
@@ -60,8 +62,8 @@ pub(super) struct Parts<'a> {
 
 impl Waking {
     pub fn new(keep_blocks: u32) -> Self {
-        let (alarms, round, held_until) = Default::default();
-        Self { alarms, round, keep_blocks, held_until }
+        let (alarms, round, held_until, put_off) = Default::default();
+        Self { alarms, round, keep_blocks, held_until, put_off }
     }
 
     /// After a reorganization, any lock may end sooner, and any funding be unspent.
@@ -87,8 +89,11 @@ impl Waking {
 
     pub fn poll_timeout(&self, table: &Table) -> Moment {
         let has_checks = !table.woken.is_empty() || !table.unchecked_armed.is_empty();
-        let moments =
-            [has_checks.then_some(self.held_until), has_endings(table).then_some(self.round.1)];
+        let moments = [
+            has_checks.then_some(self.held_until),
+            has_endings(table).then_some(self.round.1),
+            self.put_off.0.first().map(|_| self.put_off.1.max(self.held_until)),
+        ];
         moments.into_iter().flatten().min().unwrap_or(Moment::NEVER)
     }
 
@@ -97,6 +102,11 @@ impl Waking {
         // Its group may know that its rows were abandoned.
         if cx.is_restrained() {
             return self.held_until = now + PAUSE / 10;
+        }
+        if self.put_off.1 <= now {
+            let (slots, _) =
+                std::mem::replace(&mut self.put_off, (BTreeSet::new(), now + PAUSE / 2));
+            slots.into_iter().for_each(|slot| parts.table.doubt(slot));
         }
         let chain = cx.chain;
         for _ in (0..CHECKS_PER_SLICE).take_while(|_| allowance.is_left(chain)) {
@@ -196,6 +206,9 @@ impl Waking {
             Some(_) if is_awaiting => {}
             Some(Lock::Height(height)) => _ = self.alarms[0].insert((height, slot)),
             Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
+            None if parts.calls.is_ending(&fired, parts.reconciler, cx) => {
+                self.put_off.0.insert(slot);
+            }
             None => {
                 if armed.ladder.is_some() {
                     fired.fuse.start = count_start((&arming, armed), cx.pool, &reached);

@@ -1,6 +1,7 @@
 //! Which member may choose a ladder's rung.
 
 use ferro_chain::ChainView;
+use ferro_node::Routing;
 
 use super::*;
 
@@ -71,7 +72,7 @@ fn with_a_rival_at_a_follower(seed: u64) -> (Group, usize) {
 }
 
 fn parked(call: Call) -> Call {
-    Call::Routed(ferro_node::Routing { after: 0, is_parked: true }, call.into())
+    Call::Routed(Routing { after: 0, is_parked: true }, call.into())
 }
 
 #[test]
@@ -152,10 +153,10 @@ fn a_call_replaces_the_ladder_that_it_double_spends_although_its_parked_copy_cam
     group.run_ms(1_000);
     let follower = group.roles()[1];
     let after = group.rig.node(follower).group().unwrap().committed;
-    let routing = ferro_node::Routing { after, is_parked: true };
+    let routing = Routing { after, is_parked: true };
     group.call(follower, Call::Routed(routing, ladder(&new, 99).into()));
     group.run_ms(1_000);
-    let routing = ferro_node::Routing { is_parked: false, ..routing };
+    let routing = Routing { is_parked: false, ..routing };
     group.call_leader(Call::Routed(routing, ladder(&new, 99).into()));
     for repeated in [&old, &new] {
         group.call_leader(ladder(repeated, 99));
@@ -176,10 +177,7 @@ fn two_parked_ladders_of_one_batch_end_as_on_a_lone_node() {
         let after = group.rig.node(leader).group().unwrap().committed;
         let send = |group: &mut Group, host, is_parked| {
             for rungs in &ladders {
-                let call = Call::Routed(
-                    ferro_node::Routing { after, is_parked },
-                    ladder(rungs, 99).into(),
-                );
+                let call = Call::Routed(Routing { after, is_parked }, ladder(rungs, 99).into());
                 group
                     .rig
                     .call(host, Call::Batched(ferro_node::BatchId(is_parked.into()), call.into()));
@@ -209,4 +207,36 @@ fn a_sole_survivor_shows_the_top_rung_as_soon_as_the_deadline_calls_for_it() {
     group.run_ms(5_000);
     group.mine(Vec::new());
     assert_eq!(group.shown(&rungs), Some(7), "known bug leaderless-group-waits-at-its-deadline");
+}
+
+#[test]
+fn a_rival_that_only_a_leaderless_member_pools_raises_no_parked_ladder() {
+    let ((mut group, member), rungs) =
+        (with_a_rival_at_a_follower(25), rungs_on(&Utxo::genesis(1)));
+    MEMBERS.into_iter().filter(|host| *host != member).for_each(|host| group.rig.cut(host, member));
+    group.run_ms(3_000);
+    group.call(member, parked(ladder(&rungs, 99)));
+    group.run_ms(5_000);
+    assert_eq!(group.shown(&rungs), Some(0));
+}
+
+#[test]
+fn an_armed_ladder_does_not_outbid_a_bump_that_brings_its_parent() {
+    for (has_leader, blocks) in [(true, 1), (false, 1), (false, 99)] {
+        let (mut group, cheat) = (Group::new(26), spend(Utxo::genesis(1), 500));
+        let (rungs, bump) = (rungs_on(&Utxo::of(&cheat, 0)), spend(Utxo::of(&cheat, 0), 3_000));
+        group.arm(Arming { txs: Vec::new(), ladder: Some((rungs, blocks)), funding: None });
+        group.run_ms(500);
+        let [leader, follower, survivor] = group.roles();
+        let routing = Routing { after: group.rig.node(leader).committed(), is_parked: !has_leader };
+        if !has_leader {
+            [leader, follower].into_iter().for_each(|host| group.rig.kill(host, 0));
+            group.run_ms(3_000);
+        }
+        let txs = vec![cheat, bump.clone()];
+        let call = Call::Submit(Submission { txs, max_feerate: None, by_courier: true });
+        group.call(if has_leader { leader } else { survivor }, Call::Routed(routing, call.into()));
+        group.run_ms(5_000);
+        assert_eq!(group.shown(&[bump]), Some(0), "{has_leader} {blocks}");
+    }
 }

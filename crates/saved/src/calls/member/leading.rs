@@ -12,6 +12,7 @@ use ferro_wire::{Moment, NodeId};
 
 use super::climbing::{may_climb, show_logged_rung};
 use super::entry::LogEntry;
+use super::proposed::Family;
 use super::{Member, log};
 use crate::calls::apply::admit;
 use crate::calls::draft::{PendingRecord, Then};
@@ -43,7 +44,7 @@ const EXPIRIES_PER_ENTRY: usize = 128;
 /// An entry that this leader has yet to apply.
 pub(super) struct Proposal {
     bytes: Vec<u8>,
-    entry: LogEntry,
+    pub entry: LogEntry,
     /// The place of its call in the line, and the reply that the commit releases.
     ticket: Option<Ticket>,
     reply: Option<(CallId, Reply)>,
@@ -181,6 +182,9 @@ impl Calls {
         if call.position.is_parked() && is_for_the_log {
             return Err(Reply::NotLeader.into());
         }
+        if !call.position.is_parked() && self.member.awaits_proposal(&paired, reconciler, cx)? {
+            return Ok(Outcome::Blocked);
+        }
         let draft = match paired {
             Paired { request: Request::Import(import), .. } => {
                 self.adopt(*import, call.is_adoption, reconciler, cx)?
@@ -243,7 +247,12 @@ impl Calls {
         }
         let remainders = remainders.into_iter().map(|part| (part.body, part.record_state));
         let ends = draft.relations.ends.iter().map(|old| old.serial).collect();
+        let ended =
+            draft.relations.ends.iter().filter_map(|old| old.slot(&reconciler.records.catalog));
+        let ended: Vec<_> =
+            ended.map(|slot| reconciler.records.get(slot)).collect::<Result<_, _>>()?;
         let reply = admit(&mut draft, reconciler, cx).map_err(Stop::Reply)?;
+        let family = Family::of(&draft, &ended, cx);
         let is_first = draft.relations.repeats.is_none_or(|old| !old.serial.is_logged());
         if is_first && size.is_in_doubt {
             reconciler.log_requests.note_proposed(&size);
@@ -257,6 +266,7 @@ impl Calls {
             return Err(if is_pooled { Reply::Undecided } else { Reply::NotLeader }.into());
         };
         self.writing.add(&[size]);
+        self.member.families.insert(index, family);
         reconciler.log_requests.changing.extend(&changing);
         reconciler.log_requests.ladders.extend(ladder.clone());
         self.member.proposals.entry(index).and_modify(|proposal| {
@@ -366,11 +376,13 @@ impl Calls {
             }
             reply => self.replies.extend(reply),
         }
+        self.member.families.remove(index);
         self.forget_proposal(proposal, reconciler, cx);
     }
 
     /// Every open proposal may yet be committed, or be overwritten.
     pub(super) fn give_up_proposals(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+        self.member.families = Default::default();
         for proposal in std::mem::take(&mut self.member.proposals).into_values() {
             if let LogEntry::Expire(serials) = &proposal.entry {
                 reconciler.log_requests.buried.extend(serials);

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | [`entry`] | What an entry is. |
 //! | [`leading`] | Judges calls and notes, and holds their replies. |
+//! | [`proposed`] | Finds the proposals that bear on a call or a firing. |
 //! | [`climbing`] | Logs a climb once no call is on its way that the ladder would outbid. |
 //! | [`applying`] | Changes the records as a committed entry says. |
 //! | [`parking`] | Keeps records beside the log while there is no leader, and has the next one adopt them. |
@@ -17,6 +18,7 @@ mod entry;
 mod firings;
 mod leading;
 mod parking;
+mod proposed;
 mod refilling;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -34,6 +36,7 @@ use entry::LogEntry;
 use firings::Disarmed;
 use leading::Proposal;
 use parking::Adoption;
+use proposed::Families;
 
 /// A note takes no more once it has this much, since nothing on its link can overtake it.
 const BYTES_PER_NOTE: usize = 32 << 10;
@@ -45,7 +48,8 @@ pub(super) struct Member {
     proposals: BTreeMap<u64, Proposal>,
     /// The first of them that has not outlasted its patience. While an earlier one is left, nothing is judged.
     first_timely: u64,
-    /// Calls that wait for a proposal which changes the same record.
+    families: Families,
+    /// Calls that wait for a proposal which bears on them.
     blocked: Vec<(Ticket, Step)>,
     /// Answers that rest on the records alone. Each waits for its token, until its moment.
     unconfirmed: VecDeque<(u64, Moment, CallId, Reply)>,

@@ -1,8 +1,8 @@
 //! Which of two calls counts, when one is a repeat, is from an earlier release, or has fired in between.
 
 use super::*;
-use crate::LadderSubmission;
 use crate::ancestors::pooled_tx;
+use crate::{BatchId, LadderSubmission};
 
 fn restored(mut new: Rig, home: &Rig, backups: [&Vec<Vec<u8>>; 2]) -> Rig {
     new.now = home.now + Duration::from_secs(60);
@@ -102,5 +102,21 @@ fn it_fires_with_the_lightest_valid_witness_of_its_armings() {
                 assert_eq!(pooled_tx(&rig.pool, &light.txid()).as_ref(), Some(&light));
             }
         }
+    }
+}
+
+#[test]
+fn a_submission_follows_the_abandonment_of_its_armed_record_in_a_batch() {
+    let (parent, claim) = (cheat(), justice(5_000).build());
+    let txs = vec![parent, claim.clone()];
+    let submission = Submission { txs, max_feerate: None, by_courier: true };
+    for mut rig in lone_and_leader() {
+        rig.arm(package(&claim));
+        let sequence = Sequence { batch: Some(BatchId(1)), ..Sequence::default() };
+        for request in [Request::Abandon(claim.txid()), Request::Submit(submission.clone())] {
+            rig.call_in(sequence.clone(), request);
+        }
+        (0..3).for_each(|_| rig.finish());
+        assert_eq!((rig.state(&claim), rig.rows()), (Some(Pooled), (0, 0)));
     }
 }

@@ -1,7 +1,7 @@
 //! A saved package that only a full pool keeps out is replaced by the same rules as a pooled one.
 
 use super::*;
-use crate::{LadderSubmission, Submitter, Test};
+use crate::{BatchId, LadderSubmission, Submitter, Test};
 
 impl Rig {
     /// Makes it a relay whose builders take 2 sat/vB. If it `is_full`, its own pool wants 100.
@@ -88,4 +88,34 @@ fn a_bump_of_one_kept_out_child_keeps_the_help_of_the_other() {
     let enough_sat = 3_000 + refusal.shortfall_sat.unwrap();
     assert!(rig.refusal_of(&[&parent, &child(0, enough_sat - 1)]).is_some());
     assert_eq!(rig.refusal_of(&[&parent, &child(0, enough_sat)]), None);
+}
+
+#[test]
+fn calls_around_a_kept_out_payment_are_judged_as_if_each_were_answered_first() {
+    let old = spend(&[coin(0)], 1_000).build();
+    let child = |fee_sat| lone(&spend(&[Utxo::of(&old, 0)], fee_sat).build());
+    let bump = |fee_sat| spend(&[coin(0)], fee_sat).outputs(2).build();
+    let (parents, children) = (Vec::new(), [2_000, 4_000, 8_000].map(bump).to_vec());
+    let ladder = Request::Ladder(LadderSubmission { parents, children, deadline_height: 100 });
+    let stories = [
+        ([lone(&bump(2_000)), child(3_500)], None),
+        ([child(4_000), lone(&bump(2_000))], None),
+        ([child(4_000), ladder], Some(2)),
+        ([Request::Abandon(old.txid()), lone(&bump(900))], Some(0)),
+    ];
+    for (nth, (calls, rung)) in stories.into_iter().enumerate() {
+        for rig in [Rig::new(Limits::default()), Rig::leader()] {
+            let mut rig = rig.into_relay(true);
+            assert!(rig.answer(lone(&old)).refusal().is_none());
+            let sequence = Sequence { batch: Some(BatchId(1)), ..Sequence::default() };
+            let ids = calls.clone().map(|call| rig.call_in(sequence.clone(), call));
+            let [first, second] = ids.map(|id| rig.reply(id));
+            let taken = match &second {
+                Reply::Ladder(Ok(answer)) if answer.verdict.is_ok() => Some(answer.rung),
+                Reply::Judged(Ok(_)) => Some(0),
+                _ => None,
+            };
+            assert_eq!((first.refusal(), taken), (None, rung), "story {nth}: {second:?}");
+        }
+    }
 }

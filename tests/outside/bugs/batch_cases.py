@@ -1,0 +1,119 @@
+"""A batch behaves as if its calls were made in order."""
+import time
+
+from connectors_cases import SMALL_POOL, crowd
+from groups_cases import Group, fee_at, hexes, is_success, rungs_of, state
+from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
+from remainder_cases import ready, restart, saved
+from storage_cases import pair
+
+CASES.clear()  # those of the imported files
+
+
+def empty_blocks(builder, count, *followers):
+    """One at a time, so that each passes over the rung that is shown."""
+    for _ in range(count):
+        time.sleep(0.4)
+        builder.block()
+        [it.reaches(builder.height()) for it in followers]
+    time.sleep(0.4)
+
+
+def results(replies):
+    return [it["error"]["code"] if it.get("error") else it["result"] for it in replies]
+
+
+def call_all(node, calls, is_batch):
+    """Each call's result or error code, from one batch or from one call at a time."""
+    return results(node.batch(calls)) if is_batch else [results(node.batch([it]))[0] for it in calls]
+
+
+@case
+def batch_that_abandons_an_armed_transaction_and_submits_it_saves_it():
+    """rpc.md: "A batch behaves as if its calls were made in order." Promise 4: what is acknowledged is saved."""
+    def fate(is_batch):
+        with Net() as (node,):
+            ready(node.start())
+            parent = Tx([coin(0)], 1_000)
+            claim = Tx([parent.out(0)], 5_000)
+            saved(node.armpackage([claim.hex]))
+            said = call_all(node, [("abandonpackage", claim.txid), ("submitpackage", hexes([parent, claim]), 0)], is_batch)
+            need(said[0] is None and is_success(said[1]), f"the calls got {said}")
+            restart(node)
+            return happens(lambda: node.holds(claim), 3), state(node, claim)
+    need(fate(False) == (True, "pooled"), "the control was lost")
+    is_offered, status = fate(True)
+    promise(is_offered, f"the submission got success, and after a restart it is not offered; its status is {status}")
+
+
+@case
+def batch_at_a_full_relay_does_not_bring_back_a_bumped_payment():
+    """spec.md §4: "A beaten transaction is never offered again"."""
+    def fate(is_batch):
+        with Net(relays=1) as (builder, relay):
+            pair(builder, relay, SMALL_POOL)
+            crowd(builder, [relay])
+            old, bump = Tx([coin(0)], 1_000), Tx([coin(0)], 2_000, outputs=2)
+            child = Tx([old.out(0)], 3_500)
+            relay.accept(old)
+            wait(lambda: builder.holds(old), "the payment")
+            need(state(relay, old) == "waiting", "the relay is not full")
+            said = call_all(relay, [("submitpackage", [it.hex], 0) for it in (bump, child)], is_batch)
+            need(is_success(said[0]), f"the bump got {said[0]}")
+            time.sleep(2)
+            block = builder.getblock(builder.mine()[0], 1)["tx"]
+            return [name for name, tx in (("the old payment", old), ("the bump", bump)) if tx.txid in block], said[1]["package_msg"]
+    need(fate(False)[0] == ["the bump"], "the control did not confirm the bump")
+    confirmed, said = fate(True)
+    promise(confirmed == ["the bump"], f"the bump was acknowledged, the child got {said}, and the block has {confirmed}")
+
+
+@case
+def full_group_refuses_a_bump_that_does_not_pay_for_a_child():
+    """Promise 2, and spec.md §4: a call that conflicts with a waiting record "must pay for a replacement"."""
+    def fate(is_batch):
+        with Group(settings=SMALL_POOL) as group:
+            builder, gateway = group.builder, group.gateway
+            crowd(builder, group.members)
+            group.settled()
+            old, bump = Tx([coin(0)], 1_000), Tx([coin(0)], 2_000, outputs=2)
+            child = Tx([old.out(0)], 4_000)
+            gateway.accept(old)
+            wait(lambda: builder.holds(old), "the payment")
+            need(state(gateway, old) == "waiting", "the group is not full")
+            said = call_all(gateway, [("submitpackage", [it.hex], 0) for it in (child, bump)], is_batch)
+            need(is_success(said[0]) and isinstance(said[1], dict), f"the calls got {said}")
+            time.sleep(2)
+            return said[1]["package_msg"], [state(gateway, it) for it in (old, child, bump)], [builder.holds(it) for it in (old, child, bump)]
+    need(fate(False)[0] == "insufficient fee", "the control took the bump")
+    said, states, held = fate(True)
+    promise(said == "insufficient fee",
+            f"a bump of 2000 sat over 5000 got {said}. The payment, its child and the bump are {states}, and the builder holds {held}")
+
+
+@case
+def ladder_that_was_just_armed_does_not_outbid_its_bump():
+    """rpc.md: "A batch behaves as if its calls were made in order." Half of the ladders fire at once, and half with the bump."""
+    def fees(is_batch):
+        with Group() as group:
+            group.settled()
+            stories = []
+            for k in range(8):
+                parents = [Tx([coin(k)], 1_000)] * (k % 2)
+                spent = parents[0].out(0) if parents else coin(k)
+                rungs, bump = rungs_of(spent), Tx([spent], 3_000, outputs=2)
+                said = call_all(group.gateway, [("armladder", [], hexes(rungs), 5), ("submitpackage", hexes([*parents, bump]), 0)], is_batch)
+                need(all(map(is_success, said)), f"the calls got {said}")
+                stories.append((parents, [bump, *rungs]))
+            time.sleep(1)
+            group.block(*(tx for parents, _ in stories for tx in parents))
+            empty_blocks(group.builder, 4, group.gateway)
+            time.sleep(2)
+            return [fee_at(group.builder, rivals) for _, rivals in stories]
+    need(set(fees(False)) == {3_000}, "the control paid a rung")
+    paid = fees(True)
+    promise(set(paid) == {3_000}, f"eight bumps of 3000 sat were acknowledged, and the builder holds {paid}")
+
+
+if __name__ == "__main__":
+    run_cases()
