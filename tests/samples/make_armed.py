@@ -15,7 +15,7 @@ from make import HERE, anonymous  # It also puts the client on the path.
 
 from ferro import FAUCET_ADDRESS, Gateway, Network, Node, Tx, coin, until  # isort: skip
 
-LOCK_HEIGHT = 3
+LOCK_HEIGHT = 5
 BLOCKS = 500
 
 
@@ -53,6 +53,53 @@ def play(builder: Node, node: Node, first: int) -> dict[str, Any]:
     }
 
 
+def two_children(node: Node, first: int) -> tuple[Tx, Tx]:
+    """Saves them with their parent. The first also spends a coin of its own."""
+    parent = Tx([coin(first)], 1_000, outputs=2)
+    children = Tx([parent.out(0), coin(first + 1)], 1_000), Tx([parent.out(1)], 1_000)
+    node.accept(parent, *children)
+    return children
+
+
+def lose_a_child(builder: Node, node: Node, first: int) -> tuple[Tx, Tx]:
+    lost, left = two_children(node, first)
+    builder.generateblock(FAUCET_ADDRESS, [Tx(lost.inputs[1:], 5_000).hex])
+    until(lambda: node.getpackagestatus(lost.txid)["state"] == "conflicted", "the conflict")
+    return lost, left
+
+
+def leave_parts(builder: Node, node: Node, first: int, conflicted: Tx, left_by_a_block: Tx) -> dict[str, Any]:
+    """Leaves remainders, a raised ladder and repeats, and returns each one's state and what is in the pool."""
+    coins = map(coin, range(first + 2, first + 20))
+
+    def ladder(parent: Tx, *spent: Any) -> list[Tx]:
+        rungs = [Tx(list(spent), 2_000 << rung) for rung in range(6)]
+        reply = node.submitladder([parent.hex], [rung.hex for rung in rungs], BLOCKS)
+        assert reply["package_msg"] == "success", reply
+        return rungs
+
+    bumped, left_by_a_bump = two_children(node, first)
+    node.accept(bump := Tx(bumped.inputs, 5_000))
+    node.accept(bump)
+
+    parent = Tx([next(coins)], 1_000)
+    raised = ladder(parent, parent.out(0))
+    until(lambda: builder.holds(raised[0]), "the first rung")
+    builder.accept(rival := Tx([parent.out(0)], 5_000, outputs=2))
+    builder.abandonpackage(rival.txid)
+    until(lambda: builder.holds(raised[2]) and node.holds(raised[2]), "the climb")
+    ladder(parent, parent.out(0))
+
+    parent = Tx([next(coins)], 1_000)
+    orphaned = ladder(parent, parent.out(0))
+    node.accept(Tx(parent.inputs, 100_000))
+    pooled = [left_by_a_bump, bump, raised[2]]
+    states = {tx.txid: "pooled" for tx in pooled} | {conflicted.txid: "conflicted", orphaned[0].txid: "waiting"}
+    until(lambda: all(node.getpackagestatus(txid)["state"] == state for txid, state in states.items()), "the states")
+    shown = [tx.txid for tx in (*pooled, left_by_a_block)]
+    return {"states": states, "shown": shown, "beaten": [bumped.txid, parent.txid]}
+
+
 def main(program: str, release: str) -> None:
     os.environ["FERRO"] = program
     network = Network(nodes=5, group=3)
@@ -61,16 +108,22 @@ def main(program: str, release: str) -> None:
         until(lambda: all(node.answers() for node in nodes), "the nodes", 60)
         with Gateway(members, copies=2) as gateway:
             time.sleep(5)  # A removal needs every member.
-            expected = {"lone": play(builder, lone, 0), "group": play(builder, gateway, 100)}
+            servers = {"lone": (lone, 0), "group": (gateway, 100)}
+            expected = {name: play(builder, node, first) for name, (node, first) in servers.items()}
+            # A later block would raise the ladders.
+            children = {name: lose_a_child(builder, node, first + 40) for name, (node, first) in servers.items()}
+            for name, (node, first) in servers.items():
+                expected[name]["parts"] = leave_parts(builder, node, first + 50, *children[name])
         (network.dir / "expected.json").write_text(json.dumps(expected, indent=1))
-        target = ["--url", lone.entry["rpc"], "--auth", lone.entry["auth"]]
-        subprocess.run([program, "packages", "backup", *target, network.dir / "backup.jsonl"], check=True)
+        for node, name in ((lone, "backup.jsonl"), (members[0], "group.jsonl")):
+            target = ["--url", node.entry["rpc"], "--auth", node.entry["auth"]]
+            subprocess.run([program, "packages", "backup", *target, network.dir / name], check=True)
         time.sleep(20)  # The chain is written a while after it is validated.
         for node in nodes:
             node.kill()
         homes = [f"{node.entry['name']}/{name}" for node in nodes for name in ("node.key", "data")]
         with tarfile.open(HERE / f"{release}-armed.tar.gz", "w:gz") as archive:
-            for name in ("expected.json", "backup.jsonl", "network.toml", *homes):
+            for name in ("expected.json", "backup.jsonl", "group.jsonl", "network.toml", *homes):
                 archive.add(network.dir / name, name, filter=anonymous)
 
 

@@ -48,7 +48,7 @@ pub fn state(node: &Node, txid: &str) -> Value {
         .map_or(Value::Null, |status| status["state"].clone())
 }
 
-fn is_pooled(node: &Node, txid: &str) -> bool {
+pub fn is_pooled(node: &Node, txid: &str) -> bool {
     node.try_call("getmempoolentry", json!([txid])).is_ok()
 }
 
@@ -179,6 +179,11 @@ fn the_directories_of_5c6418f6_open_whole() {
     opens_whole("5c6418f6");
 }
 
+#[test]
+fn the_directories_of_f7429a71_open_whole() {
+    opens_whole("f7429a71");
+}
+
 /// The new coins are named by SipHash, while the old blocks still have their outputs in the old pages.
 #[test]
 fn the_coins_of_070efa2_can_be_made_again_from_its_blocks() {
@@ -207,4 +212,9 @@ fn a_backup_of_070efa2_restores_whole() {
 #[test]
 fn a_backup_of_5c6418f6_restores_whole() {
     restores_whole("5c6418f6");
+}
+
+#[test]
+fn a_backup_of_f7429a71_restores_whole() {
+    restores_whole("f7429a71");
 }

@@ -1,16 +1,19 @@
-//! The armed records and watches that 5c6418f6 has stored open whole: alone, in a group and from a backup.
+//! The armed records and watches that earlier releases have stored open whole: alone, in a group and from a backup.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use ferro_chain::GENESIS_TXID;
 use serde::Deserialize;
 
 use super::*;
-use crate::samples::{packages, state, unpack};
+use crate::samples::{is_pooled, packages, state, unpack};
 
 const SAMPLE: &str = "5c6418f6-armed";
 /// The same calls, in the first form of `ferro data 2`.
 const STAMPED: &str = "6cbef27b-armed";
+/// It also has [`Parts`], and a backup of its group.
+const WITH_PARTS: &str = "f7429a71-armed";
 const FLAGS: &str = "--nodes 5 --builders 1 --group 3";
 
 #[derive(Deserialize)]
@@ -29,6 +32,17 @@ struct Stored {
     deadline_height: u32,
     ended: Vec<String>,
     watched: usize,
+    #[serde(default)]
+    parts: Parts,
+}
+
+/// Remainders, a raised ladder and repeats.
+#[derive(Default, Deserialize)]
+struct Parts {
+    states: BTreeMap<String, String>,
+    /// What the records must bring back to empty pools, and what they must not.
+    shown: Vec<String>,
+    beaten: Vec<String>,
 }
 
 fn check(network: &Network, nodes: &[Node], stored: &Stored) {
@@ -47,6 +61,10 @@ fn check(network: &Network, nodes: &[Node], stored: &Stored) {
     };
     until_all(&stored.armed, "armed");
     until_all(&stored.pooled, "pooled");
+    for (txid, wanted) in &stored.parts.states {
+        until_all(std::slice::from_ref(txid), wanted);
+    }
+    until("the parts", || stored.parts.shown.iter().all(|txid| is_pooled(&network[0], txid)));
     until_spends(1);
     until_each("listpackages", json!([{"txid": stored.pooled[0]}]), &|page| {
         page["packages"][0]["ladder"]["deadline_height"] == stored.deadline_height
@@ -57,12 +75,13 @@ fn check(network: &Network, nodes: &[Node], stored: &Stored) {
     until_spends(stored.watched);
     for node in nodes {
         assert!(stored.ended.iter().all(|txid| state(node, txid).is_null()));
+        assert!(!stored.parts.beaten.iter().any(|txid| is_pooled(node, txid)));
     }
 }
 
 #[test]
-fn a_lone_node_of_5c6418f6_keeps_its_armed_records_and_watches() {
-    for sample in [SAMPLE, STAMPED] {
+fn a_lone_node_of_each_release_keeps_its_armed_records_and_watches() {
+    for sample in [SAMPLE, STAMPED, WITH_PARTS] {
         let (dir, Expected { lone, .. }) = unpack(sample);
         let network = Network::continue_in(dir, FLAGS);
         check(&network, &network[1..2], &lone);
@@ -70,8 +89,8 @@ fn a_lone_node_of_5c6418f6_keeps_its_armed_records_and_watches() {
 }
 
 #[test]
-fn a_group_of_5c6418f6_keeps_them_and_refills_an_empty_member() {
-    for sample in [SAMPLE, STAMPED] {
+fn a_group_of_each_release_keeps_them_and_refills_an_empty_member() {
+    for sample in [SAMPLE, STAMPED, WITH_PARTS] {
         let (dir, Expected { group, .. }) = unpack(sample);
         fs::remove_dir_all(dir.path().join("relay-4/data")).unwrap();
         let network = Network::continue_in(dir, FLAGS);
@@ -80,8 +99,8 @@ fn a_group_of_5c6418f6_keeps_them_and_refills_an_empty_member() {
 }
 
 #[test]
-fn a_backup_of_5c6418f6_restores_them() {
-    for sample in [SAMPLE, STAMPED] {
+fn a_backup_of_each_release_restores_them() {
+    for sample in [SAMPLE, STAMPED, WITH_PARTS] {
         let (dir, Expected { lone, .. }) = unpack(sample);
         fs::remove_dir_all(dir.path().join("relay-1/data")).unwrap();
         let network = Network::continue_in(dir, FLAGS);
@@ -89,6 +108,18 @@ fn a_backup_of_5c6418f6_restores_them() {
         packages(&network, &["restore"], "backup.jsonl");
         check(&network, &network[1..2], &lone);
     }
+}
+
+#[test]
+fn a_backup_of_a_group_of_f7429a71_restores_them_at_a_lone_node() {
+    let (dir, Expected { group, .. }) = unpack(WITH_PARTS);
+    for relay in 1..=4 {
+        fs::remove_dir_all(dir.path().join(format!("relay-{relay}/data"))).unwrap();
+    }
+    let network = Network::continue_in(dir, FLAGS);
+    until("the tip", || network[1].answers() && network[1].tip() == network[0].tip());
+    packages(&network, &["restore"], "group.jsonl");
+    check(&network, &network[1..2], &group);
 }
 
 #[test]
