@@ -57,6 +57,8 @@ export class Packages {
     const counts = Object.keys(TONES).map((it) => [it, (saved[it] ?? 0) + (it === "waiting" ? unjudged : 0)]);
     const all = ["all", counts.reduce((total, [, count]) => total + count, 0)];
     const label = ([it, count]) => [it, `${it[0].toUpperCase()}${it.slice(1)} ${whole(count)}`];
+    const armed = this.#metrics?.ferro_armed_records;
+    show(this.root.querySelector(".summary"), armed > 0 && span("", plural(armed, "armed record")));
     const labels = Object.fromEntries([all, ...counts].map(label));
     choices(this.root.querySelector(".choices"), labels, this.sought() ? undefined : this.#state, (state) => {
       this.#state = state;
@@ -69,13 +71,13 @@ export class Packages {
     if (this.sought()) return "No saved package holds that transaction.";
     if (this.#pages.length > 1) return "There are no older ones.";
     if (this.#state !== "all") return `No package is ${this.#state}.`;
+    if (this.#metrics?.ferro_armed_records > 0) return "Only armed records are saved. Each appears here when it fires.";
     return "Nothing is saved. What wallets submit to this node appears here.";
   }
 }
 
-function receipts({ by_courier, status }) {
+function receipts({ status }) {
   if (!isOpen(status)) return span("quiet", "–");
-  if (!by_courier) return span("quiet", "gossip gives no receipts");
   const { total, holding, refusing } = status.builders;
   return [bar(["good", holding / total], ["bad", refusing.length / total]), `${holding} of ${total}`];
 }
@@ -88,7 +90,7 @@ function ladder({ ladder, status }, height) {
   return [`rung ${ladder.rung + 1} of ${ladder.rungs}`, deadline];
 }
 
-function lacks({ by_courier, feerate, status }, nextBlockFeerate) {
+function lacks({ feerate, status }, nextBlockFeerate) {
   if (status.state === "confirmed") return span("quiet", `Nothing: ${plural(status.confirmations, "confirmation")}`);
   if (status.state === "conflicted") return "A conflict of it is in the chain";
   const { total, holding, refusing } = status.builders;
@@ -100,7 +102,7 @@ function lacks({ by_courier, feerate, status }, nextBlockFeerate) {
     lines.push(quote(plural(same.length, "builder"), same[0]));
   }
   const silent = total - holding - refusing.length;
-  if (by_courier && silent > 0) lines.push(html("div", { class: "quiet" }, `An answer from ${plural(silent, "builder")}`));
+  if (silent > 0) lines.push(html("div", { class: "quiet" }, `An answer from ${plural(silent, "builder")}`));
   if (lines.length > 0) return lines;
   if (status.state === "waiting") return span("quiet", "Only its turn to be offered again");
   // The node rounds this feerate down to a thousandth.

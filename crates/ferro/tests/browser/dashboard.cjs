@@ -37,6 +37,12 @@ const STEPS = {
     await counts(page, "#group[hidden]", 1);
   },
 
+  async armed(page) {
+    await call(wallet, "armpackage", scene.justice);
+    await sees(page, "#packages .summary", "1 armed record");
+    await sees(page, "#packages .empty", "Only armed records are saved");
+  },
+
   async paging(page) {
     for (const payment of scene.payments) await call(wallet, "sendrawtransaction", payment);
     await sees(page, "#packages button", "All 10");
@@ -44,7 +50,8 @@ const STEPS = {
     await page.getByRole("button", { name: "Older" }).click();
     await counts(page, "#packages tbody tr", 2);
     await page.getByRole("button", { name: "Newer" }).click();
-    await sees(page, "#packages td", "gossip gives no receipts");
+    // Payments have receipts too.
+    await sees(page, "#packages td", /^2 of 2$/);
   },
 
   async cluster(page) {

@@ -78,6 +78,7 @@ fn the_page_works_in_a_browser() {
         "builder": entry(&network[0]),
         "wallet": entry(&network[2]),
         "payments": hexes(&payments),
+        "justice": hexes([&child_of(&payment(40, 500), 0, 500)]),
         "family": hexes(&family),
         "familyTxid": id(&family[1]),
         "rescue": hexes(&ours),

@@ -85,7 +85,6 @@ fn describe(txid: Txid, package: &Listed, status: &Status) -> Value {
     json!({
         "txid": txid,
         "feerate": f64::from(package.priority.0) / 1_000.,
-        "by_courier": package.kind.is_by_courier(),
         "ladder": Ladder::of(package),
         "status": status,
     })
