@@ -142,5 +142,19 @@ def a_builder_that_catches_up_quickly_reads_its_peers_pools():
     promise(taken == 3_000, f"after it was 20 blocks behind, its first block had {taken} of the 3,000 payments in its peer's pool")
 
 
+@case
+def stray_file_named_rulings_stops_no_start():
+    def starts(name):
+        with Net() as (node,):
+            node.start().reaches(0).stop()
+            (node.data / name).write_text("notes")
+            node.again()
+            happens(lambda: node.height() is not None or node.process.poll() is not None, 15)
+            return node.height() is not None, node.log().splitlines()[-1].replace(str(node.dir), "")[-120:]
+    need(starts("notes")[0], "the control did not start")
+    has_started, said = starts("rulings")
+    promise(has_started, f"it does not start: {said}")
+
+
 if __name__ == "__main__":
     run_cases()

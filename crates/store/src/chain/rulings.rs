@@ -1,6 +1,7 @@
 //! The blocks that the operator has ruled out. Each is the name of an empty file, which needs no
 //! room, has nothing that could be damaged, and stays when the store starts over.
 
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::path::Path;
 use std::{fs, io};
 
@@ -28,8 +29,10 @@ pub fn add(dir: &Path, hash: &BlockHash) -> io::Result<()> {
 pub fn list(dir: &Path) -> io::Result<Vec<BlockHash>> {
     let hash_in =
         |entry: fs::DirEntry| entry.file_name().to_str()?.strip_suffix(SUFFIX)?.parse().ok();
-    if !dir.try_exists()? {
-        return Ok(Vec::new());
+    match fs::read_dir(dir) {
+        Ok(entries) => entries.filter_map(|entry| entry.map(hash_in).transpose()).collect(),
+        // Neither can hide a ruling. A folder that cannot be read might.
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+        Err(error) => Err(error),
     }
-    fs::read_dir(dir)?.filter_map(|entry| entry.map(hash_in).transpose()).collect()
 }
