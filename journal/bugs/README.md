@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-639 of 663 are fixed, and 9 are physical limits.
+642 of 668 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -18,15 +18,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If an old channel closes in a block that a pruning node skips by a snapshot, that channel's packages stay `unknown` and its armed records never end. Abandon them, or keep every block. ([Details](snapshot-hides-a-missed-close.md))
 - If half of the builders go down while they hold a waiting payment, a full relay can go on showing it after the others have gone back to its rival. Go by the receipts. ([Details](dead-builders-last-answer-still-counts.md))
+- If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
+- `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
 - If several of a relay's ladders share a parent, each pays the whole price of that parent's rival, although one would do. ([Details](every-ladder-pays-for-one-rival.md))
-- An attacker with many links to two relays in a row can hold a payment in gossip for 20 s or more. That matters only if neither your node nor an honest outbound peer has a courier, and the attacker stops the carriers too. ([Details](imitation-holds-a-rescue-in-gossip.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
-- If an attacker cuts every courier and holds all but one of every node's outbound links, a rescue among 12,000 nodes is expected to take over ten seconds. Keep the courier on, or add a peer that is near a builder to `peers.addnode`. ([Details](one-honest-link-is-too-slow-at-full-size.md))
-- If a child outbids its conflict only with a relative's fee, gossip can bring that relative first, and the builders then refuse the child. Let each child pay for its own conflicts. ([Details](relays-split-a-package.md))
-- A node that is killed between a ladder's climb and its write comes back on the lower rung. No status or event has named the higher one, unless the write took over 5 s. ([Details](rung-is-lost-on-a-sound-disk.md))
 
 ## All
 
@@ -276,6 +274,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [conflict-in-a-wide-family-goes-unseen](conflict-in-a-wide-family-goes-unseen.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
 | [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | fixed |
+| [dashboard-denies-receipts](dashboard-denies-receipts.md) | 2 | wrong answer | fixed |
+| [dashboard-hides-armed-records](dashboard-hides-armed-records.md) | 2 | wrong answer | fixed |
 | [dead-builder-shows-a-beaten-payment](dead-builder-shows-a-beaten-payment.md) | 2 | wrong answer | fixed |
 | [delivered-counts-unpublished-builders](delivered-counts-unpublished-builders.md) | 2 | wrong answer | fixed |
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
@@ -566,11 +566,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [former-member-with-damage-does-not-start](former-member-with-damage-does-not-start.md) | 3 | crash or hang | fixed |
 | [four-of-five-elect-nobody](four-of-five-elect-nobody.md) | 3 | crash or hang | fixed |
 | [group-log-on-its-own-disk-is-never-made](group-log-on-its-own-disk-is-never-made.md) | 3 | crash or hang | fixed |
+| [group-without-logs-gets-no-leader](group-without-logs-gets-no-leader.md) | 3 | crash or hang | **open** |
 | [new-profile-breaks-an-old-build](new-profile-breaks-an-old-build.md) | 3 | crash or hang | fixed |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
 | [slow-members-elect-for-ever](slow-members-elect-for-ever.md) | 3 | crash or hang | fixed |
 | [stranded-relay-ignores-a-peer-with-every-block](stranded-relay-ignores-a-peer-with-every-block.md) | 3 | crash or hang | **open** |
+| [stray-rulings-file-stops-the-start](stray-rulings-file-stops-the-start.md) | 3 | crash or hang | fixed |
 | [template-needs-a-new-thread](template-needs-a-new-thread.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
@@ -586,6 +588,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [busy-filler-takes-the-room-for-rungs](busy-filler-takes-the-room-for-rungs.md) | 3 | broken promise | fixed |
 | [carried-refusals-stay-incomplete](carried-refusals-stay-incomplete.md) | 3 | broken promise | **open** |
 | [cheap-payments-take-the-courier-s-turns](cheap-payments-take-the-courier-s-turns.md) | 3 | broken promise | fixed |
+| [check-passes-changed-members](check-passes-changed-members.md) | 3 | broken promise | **open** |
 | [child-waits-although-its-parent-is-paid-for](child-waits-although-its-parent-is-paid-for.md) | 3 | broken promise | fixed |
 | [clock-put-forward-ages-a-ladder](clock-put-forward-ages-a-ladder.md) | 3 | broken promise | fixed |
 | [command-line-cannot-page-through-a-gateway](command-line-cannot-page-through-a-gateway.md) | 3 | broken promise | fixed |
@@ -611,7 +614,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gossip-overtakes-a-parcel](gossip-overtakes-a-parcel.md) | 3 | broken promise | fixed |
 | [hung-source-holds-up-a-refill](hung-source-holds-up-a-refill.md) | 3 | broken promise | fixed |
 | [idle-node-shows-a-payments-source](idle-node-shows-a-payments-source.md) | 3 | broken promise | fixed |
-| [imitation-holds-a-rescue-in-gossip](imitation-holds-a-rescue-in-gossip.md) | 3 | broken promise | **open** |
+| [imitation-holds-a-rescue-in-gossip](imitation-holds-a-rescue-in-gossip.md) | 3 | broken promise | limit |
 | [junk-through-a-node-demotes-its-rescue](junk-through-a-node-demotes-its-rescue.md) | 3 | broken promise | fixed |
 | [ladder-forgets-its-rung](ladder-forgets-its-rung.md) | 3 | broken promise | fixed |
 | [ladder-misdates-a-block-it-cannot-check](ladder-misdates-a-block-it-cannot-check.md) | 3 | broken promise | fixed |
@@ -643,7 +646,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | limit |
 | [nodes-differ-after-a-quick-bump](nodes-differ-after-a-quick-bump.md) | 3 | broken promise | fixed |
 | [old-carrier-strands-resent-payments](old-carrier-strands-resent-payments.md) | 3 | broken promise | fixed |
-| [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | **open** |
+| [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | limit |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
 | [own-pools-pin-holds-a-ladder-down](own-pools-pin-holds-a-ladder-down.md) | 3 | broken promise | fixed |
 | [parent-hides-behind-its-express-child](parent-hides-behind-its-express-child.md) | 3 | broken promise | fixed |
@@ -658,7 +661,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [refusals-of-large-packages-expire](refusals-of-large-packages-expire.md) | 3 | broken promise | fixed |
 | [refused-broadcast-package-has-no-quote](refused-broadcast-package-has-no-quote.md) | 3 | broken promise | fixed |
 | [relay-stays-a-block-behind-a-pruning-peer](relay-stays-a-block-behind-a-pruning-peer.md) | 3 | broken promise | fixed |
-| [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
+| [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | limit |
 | [remounted-disk-has-no-reserve](remounted-disk-has-no-reserve.md) | 3 | broken promise | fixed |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
 | [repeat-of-a-confirmed-package-loses-its-priority](repeat-of-a-confirmed-package-loses-its-priority.md) | 3 | broken promise | fixed |
@@ -668,7 +671,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |
 | [rung-is-lost-on-a-disk-that-takes-nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) | 3 | broken promise | limit |
-| [rung-is-lost-on-a-sound-disk](rung-is-lost-on-a-sound-disk.md) | 3 | broken promise | **open** |
+| [rung-is-lost-on-a-sound-disk](rung-is-lost-on-a-sound-disk.md) | 3 | broken promise | limit |
 | [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | fixed |
 | [salvage-goes-by-any-file](salvage-goes-by-any-file.md) | 3 | broken promise | fixed |
 | [salvage-locks-the-node-out](salvage-locks-the-node-out.md) | 3 | broken promise | fixed |

@@ -1,17 +1,15 @@
 # imitation-holds-a-rescue-in-gossip
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `strangers_at_two_relays_in_a_row_cannot_hold_it_for_ten_seconds`
 
-## Known issue
-
-An attacker with many links to two relays in a row can hold a payment in gossip for 20 s or more. That matters only if neither your node nor an honest outbound peer has a courier, and the attacker stops the carriers too.
-
 ## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 An attacker with many links to two nodes in a row, on every path to the builders, can hold a rescue in gossip for 20 s or more with junk that imitates it. It must fill the second node's link, or keep its signature checks busy. A [carrier](../carriers.md) with a courier goes round those nodes. Without any, carriers take it through them in under a second (`junk_that_imitates_a_heavy_rescue_at_relays_in_a_row_does_not_hold_it`), unless the strangers use up their allowance in the same way.
 

@@ -1,17 +1,15 @@
 # one-honest-link-is-too-slow-at-full-size
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the model review of 33d1d67
 - **Cases:** none
 - **Tests:** `a_payment_crosses_the_deepest_tree_of_honest_links_in_ten_seconds`
 
-## Known issue
-
-If an attacker cuts every courier and holds all but one of every node's outbound links, a rescue among 12,000 nodes is expected to take over ten seconds. Keep the courier on, or add a peer that is near a builder to `peers.addnode`.
-
 ## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 If an attacker holds all but one of every node's outbound links, and also cuts every courier, a rescue in a network of 12,000 nodes is expected to take over ten seconds. That figure is scaled up from 3 to 4 s at 1,000 simulated nodes. Keep the courier on, or give the node an `addnode` that is near a builder.
 

@@ -1,17 +1,15 @@
 # relays-split-a-package
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_child_crosses_relays_with_the_sibling_that_pays_for_its_conflict`
 
-## Known issue
-
-If a child outbids its conflict only with a relative's fee, gossip can bring that relative first, and the builders then refuse the child. Let each child pay for its own conflicts.
-
 ## Conditions
+
+This is a [physical limit](../../docs/limits.md). Its test still shows it.
 
 If one child of a package outbids its conflict only with the fee of a sibling or parent, gossip can bring the paying one first, and the builders then refuse the other. It takes a courier that is off, or gossip that overtakes it. Let each child pay for its own conflicts.
 

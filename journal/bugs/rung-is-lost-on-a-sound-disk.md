@@ -1,13 +1,15 @@
 # rung-is-lost-on-a-sound-disk
 
-- **State:** open
+- **State:** limit
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `rung_that_the_builder_has_outlasts_a_kill`
 - **Tests:** `a_rung_that_an_event_has_told_of_outlasts_a_kill_unless_the_disk_hangs`
 
-## Known issue
+## Conditions
+
+This is a [physical limit](../../docs/limits.md), and [the same one](rung-is-lost-on-a-disk-that-takes-nothing.md#why-no-fix-is-possible-on-a-disk-that-takes-nothing) as on a disk that takes nothing.
 
 A node that is killed between a ladder's climb and its write comes back on the lower rung. No status or event has named the higher one, unless the write took over 5 s.
 

@@ -1,11 +1,13 @@
 """Groups with large records, mixed releases or ephemeral dust, and groups that are left and formed again."""
 import json
 import os
+import shutil
+import subprocess
 import time
 
 import harness
 from groups_cases import Group, fee_at, hexes, info, is_success, outcome, point, role, rungs_of, state
-from harness import CASES, Net, case, happens, need, promise, run_cases, wait
+from harness import CASES, Net, Node, case, free_port, happens, need, promise, run_cases, wait
 import ferro
 from ferro import Coin, RpcError, Tx, coin
 
@@ -167,6 +169,42 @@ def leaving_and_forming_a_group_revives_nothing():
         ended = [tx for k in range(2) for tx in (ladders[k][-1], justices[k])]
         promise(not happens(lambda: any(map(builder.holds, ended)), 1), "the builder is shown what had ended")
         promise([state(leader, tx) for tx in ended] == [-5] * 4, "the new group has a record that had ended")
+
+
+@case
+def group_that_has_lost_every_log_gets_a_leader():
+    """Every record is still on three disks."""
+    def fate(losers):
+        with Group() as group:
+            group.gateway.accept(tx := Tx([coin(0)], 2_000))
+            wait(lambda: all(state(it, tx) == "pooled" for it in group.members), "the record to spread")
+            [it.stop() for it in group.members]
+            [shutil.rmtree(it.data / "group") for it in group.members[:losers]]
+            [it.again() for it in group.members]
+
+            def has_leader():
+                return "leader" in map(role, group.members)
+            said = happens(has_leader, 15) or [outcome(it.resumegroup) for it in group.members]
+            return happens(has_leader, 5), said
+    need(fate(2)[0], "the control, with one log left, got no leader")
+    has_leader, said = fate(3)
+    promise(has_leader, f"no leader after 20 s, and resumegroup says {said is True or str(said[0])[:120]}")
+
+
+@case
+def check_refuses_a_changed_list_of_members():
+    """A member that lists others than its fellows do stays out of the group."""
+    with Group() as group:
+        member = group.settled()[-1]
+        member.stop()
+        settings = member.dir / "node.toml"
+
+        def passes():
+            return subprocess.run([harness.FERRO, "node", "--check", "--config", settings], capture_output=True).returncode == 0
+        need(passes(), "the control did not pass")
+        more = "".join(f'"{Node(group.net, name).id}@127.0.0.1:{free_port()}", ' for name in ("fourth", "fifth"))
+        settings.write_text(settings.read_text().replace("members = [", f"members = [{more}"))
+        promise(not passes(), "a member of a group of three lists five, and --check passes")
 
 
 if __name__ == "__main__":
