@@ -8,13 +8,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-642 of 668 are fixed, and 13 are physical limits.
+645 of 670 are fixed, and 13 are physical limits.
 
 ## Open
 
 - A payment straight from a genesis coin numbered 128,000 or higher stops an ldk-node's on-chain wallet from syncing through `ferro electrum`, for good. Anyone can send one. ([Details](genesis-coin-stops-ldk.md))
 - Until a builder has answered for a stranger's waiting payment, a full relay can acknowledge a cheaper rival that spends only some of its coins. Check the receipts. ([Details](full-relay-forgets-an-unanswered-payment.md))
-- Behind a full carrier and a full builder, many rescues never reach a second builder that no courier can reach. Let every builder publish an address. ([Details](junked-rescues-never-pass-a-full-builder.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If an old channel closes in a block that a pruning node skips by a snapshot, that channel's packages stay `unknown` and its armed records never end. Abandon them, or keep every block. ([Details](snapshot-hides-a-missed-close.md))
 - If half of the builders go down while they hold a waiting payment, a full relay can go on showing it after the others have gone back to its rival. Go by the receipts. ([Details](dead-builders-last-answer-still-counts.md))
@@ -420,7 +419,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [import-weakens-a-package](import-weakens-a-package.md) | 2 | broken promise | fixed |
 | [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | fixed |
 | [junk-starves-a-link-off-the-routes](junk-starves-a-link-off-the-routes.md) | 2 | broken promise | fixed |
-| [junked-rescues-never-pass-a-full-builder](junked-rescues-never-pass-a-full-builder.md) | 2 | broken promise | **open** |
+| [junked-rescues-never-pass-a-full-builder](junked-rescues-never-pass-a-full-builder.md) | 2 | broken promise | fixed |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
 | [ladder-waits-for-one-that-no-builder-holds](ladder-waits-for-one-that-no-builder-holds.md) | 2 | broken promise | fixed |
 | [large-parcel-stops-at-a-refusing-builder](large-parcel-stops-at-a-refusing-builder.md) | 2 | broken promise | fixed |
@@ -457,6 +456,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | fixed |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
+| [small-number-record-is-never-offered](small-number-record-is-never-offered.md) | 2 | broken promise | fixed |
 | [snapshot-hides-a-missed-close](snapshot-hides-a-missed-close.md) | 2 | broken promise | **open** |
 | [squeezed-builder-recovers-slowly](squeezed-builder-recovers-slowly.md) | 2 | broken promise | fixed |
 | [starting-node-withholds-fired-justices](starting-node-withholds-fired-justices.md) | 2 | broken promise | fixed |
@@ -583,6 +583,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
 | [barred-package-waits-for-a-block](barred-package-waits-for-a-block.md) | 3 | broken promise | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | limit |
+| [builder-takes-a-burst-for-a-flood](builder-takes-a-burst-for-a-flood.md) | 3 | broken promise | fixed |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
 | [busy-filler-takes-the-room-for-rungs](busy-filler-takes-the-room-for-rungs.md) | 3 | broken promise | fixed |

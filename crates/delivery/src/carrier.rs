@@ -28,7 +28,7 @@ const COPIED_BYTES: (u64, u64) = (512 << 10, 2 << 20);
 /// A link's *load* is what it has lately had carried and not paid for. It fades by this much a second, and goes no
 /// higher than this. All links together fade more slowly than an allowance fills, so no crowd can use one up and stay quiet.
 const LOAD_BYTES: (u64, u64) = (1 << 10, 64 << 10);
-/// A parcel pays for a byte with this much that it adds to the carrier's pool, if it is patient and if it is urgent.
+/// A parcel pays for a byte with this much in fees, if it is patient and if it is urgent.
 /// A bump loop adds less than that.
 const SAT_PER_BYTE: [u64; 2] = [1, 4];
 /// What comes urgent and unpaid by a link with this load is taken for junk. It goes patiently and through one builder, out of an
@@ -155,7 +155,7 @@ impl Carrier {
     }
 
     /// After the last verdict on a request, returns it with those of its transactions that no builder could blame
-    /// us for, and what it has added to the pool's fees.
+    /// us for, and what it has [paid](Verdict::paid_sat).
     pub fn handle_verdict(
         &mut self,
         verdict: &Verdict,
@@ -164,10 +164,9 @@ impl Carrier {
         let token = verdict.token?;
         let Judging { mut request, parts_left, mut paid_sat } = self.judging.remove(&token)?;
         let Body::Parcel(_, txs) = &mut request.body else { return None };
-        match &verdict.outcome {
-            Outcome::Accepted(accepted) => paid_sat += accepted.fee_gain_sat(),
-            _ if verdict.is_proven => {}
-            _ => *txs = txs.iter().filter(|tx| !verdict.txs.contains(tx)).cloned().collect(),
+        paid_sat += verdict.paid_sat;
+        if !verdict.is_proven && !matches!(verdict.outcome, Outcome::Accepted(_)) {
+            *txs = txs.iter().filter(|tx| !verdict.txs.contains(tx)).cloned().collect();
         }
         if parts_left > 1 {
             self.judging.insert(token, Judging { request, parts_left: parts_left - 1, paid_sat });
@@ -330,9 +329,9 @@ fn send_to_builders(request: Request, links: &[(BuilderSet, LinkId)], outbox: &m
     outbox.send(entry, Request { wanted: rest, ..request });
 }
 
-/// The bytes of a request that are paid for, if it has added this much to the pool's fees.
-pub(crate) fn paid_bytes(request: &Request, added_sat: u64) -> u64 {
-    added_sat / SAT_PER_BYTE[usize::from(request.is_urgent)]
+/// The bytes of a request that are paid for, if it has [paid](Verdict::paid_sat) this much.
+pub(crate) fn paid_bytes(request: &Request, paid_sat: u64) -> u64 {
+    paid_sat / SAT_PER_BYTE[usize::from(request.is_urgent)]
 }
 
 /// The account that a request is charged to.

@@ -31,14 +31,19 @@ pub(crate) fn check_timeless(tx: &Tx, limits: &Limits) -> Result<(), Refusal> {
             "it has 64 bytes without witnesses",
         ));
     }
-    if let Some(input) = tx.inputs().position(|input| ends_in_small_number(&input)) {
-        let detail = format!("input {input}: a signature script must not end in a small number");
-        return Err(Refusal::by_policy(tx, Reason::ScriptFailed, detail));
-    }
     match dust(tx).nth(1) {
         Some(second) => Err(dust_refusal(tx, second, "and only one output may be dust")),
         None => Ok(()),
     }
+}
+
+/// What is asked only of a transaction that no node has acknowledged. One that was, before this rule, must still confirm.
+pub(crate) fn check_unsaved(tx: &Tx) -> Result<(), Refusal> {
+    let Some(input) = tx.inputs().position(|input| ends_in_small_number(&input)) else {
+        return Ok(());
+    };
+    let detail = format!("input {input}: a signature script must not end in a small number");
+    Err(Refusal::by_policy(tx, Reason::ScriptFailed, detail))
 }
 
 /// The checks that need the coins, apart from signatures. Returns the fee.

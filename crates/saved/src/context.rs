@@ -130,7 +130,8 @@ impl Context<'_> {
     /// Offers saved transactions to the pool.
     pub(super) fn admit(&mut self, txs: &[Tx], is_verified: bool) -> Result<Accepted, Refusal> {
         let unix_s = self.clock.unix_s().into();
-        let options = Options { unix_s, skip_signatures: is_verified, ..Options::default() };
+        let options =
+            Options { unix_s, skip_signatures: is_verified, is_saved: true, ..Options::default() };
         self.pool.submit(txs, self.chain, options)
     }
 

@@ -1,10 +1,12 @@
-"""Rescues that a full carrier has taken for junk still get past a full builder."""
+"""Packages that pay the going price get past full carriers and full builders."""
 import time
 
 from connectors_cases import SMALL_POOL, crowd, rescue
+from ferro import Tx, coin
+from groups_cases import is_success
 from harness import CASES, Net, case, happens, need, promise, run_cases
 
-CASES.clear()  # those of connectors_cases
+CASES.clear()  # those of the imported files
 
 
 @case
@@ -26,6 +28,29 @@ def a_small_burst_gets_past_a_full_carrier_and_a_full_builder():
     need(fate(20) == (20, True), "the control failed")
     held, has_last = fate(150)
     promise(held == 150 and has_last, f"after 30 s the builder with room has {held} of 150. A later rescue arrived: {has_last}")
+
+
+@case
+def full_builder_passes_on_a_wallets_burst():
+    """Promise 3. The wallet's one peer is a full builder, and no courier reaches the builder that has room."""
+    def held_in_time(count):
+        with Net(2, 1) as (full, roomy, relay):
+            full.start(settings=SMALL_POOL, published=[full]), roomy.start(addnode=[full], published=[full])
+            full.reaches(0), roomy.reaches(0)
+            relay.start(addnode=[full], published=[]).reaches(0)
+            crowd(roomy, [full])
+            time.sleep(3)
+            txs = [Tx([coin(10_000 + n)], 17_000, pad=2_000) for n in range(count)]
+            replies = relay.batch([("submitpackage", [it.hex], 0) for it in txs])
+            need(all(is_success(it.get("result")) for it in replies), "a package was refused")
+
+            def held():
+                return len({it.txid for it in txs} & set(roomy.getrawmempool()))
+            happens(lambda: held() == count, 10, 0.2)
+            return held()
+    need(held_in_time(50) == 50, "the control, with 50 packages, was late")
+    held = held_in_time(300)
+    promise(held == 300, f"after 10 s the builder with room has {held} of 300 packages of 2 kB")
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@ import subprocess
 import time
 from contextlib import contextmanager, suppress
 
+import harness
 from harness import FERRO, Net, case, free_port, happens, need, promise, run_cases, sha, spawn, wait
 from ferro import COIN, FAUCET_KEY, P2WPKH, Coin, RpcError, Tx, _count, _hash, _sized, coin
 
@@ -305,6 +306,38 @@ def a_small_number_is_not_an_empty_push():
         zero, one = (Raw([funding.out(0)], [(990_000, P2WPKH)], script_sigs={0: push}) for push in (b"\x00", b"\x51"))
         need(not dry_run(builder, zero), "OP_0 did not spend the empty script")
         promise(dry_run(builder, one), "OP_1 spends P2SH of the empty script")
+
+
+@contextmanager
+def last_release():
+    """The nodes that start meanwhile run 5c6418f6."""
+    need("FERRO_LAST" in os.environ, "FERRO_LAST is not set")
+    new, harness.FERRO = harness.FERRO, os.environ["FERRO_LAST"]
+    try:
+        yield
+    finally:
+        harness.FERRO = new
+
+
+@case
+def record_of_the_last_release_that_ends_in_a_small_number_is_offered():
+    """spec.md §4: "Every acknowledged transaction that is still valid … is offered until it confirms"."""
+    def fate(script_sig):
+        with Net(relays=1) as (builder, relay):
+            funding = Raw([coin(0)], [(10**6, p2sh(b""))])
+            spend = Raw([funding.out(0)], [(998_000, P2WPKH)], script_sigs={0: script_sig})
+            with last_release():
+                builder.start().reaches(0).block(funding)
+                relay.start(addnode=[builder]).reaches(1)
+            builder.stop(), relay.accept(spend), relay.stop()
+            builder.again().reaches(1), relay.again().reaches(1)
+            is_offered = happens(lambda: builder.holds(spend), 12)
+            status = relay.getpackagestatus(spend.txid)
+            builder.block(spend)  # which fails unless it is still valid
+            return is_offered, status["state"], status.get("refusal", {}).get("reason")
+    need(fate(b"\x00")[0], "the control, which ends in OP_0, was not offered")
+    is_offered, status, reason = fate(b"\x51")
+    promise(is_offered, f"a block can hold it, but no builder does: it is {status}, with {reason}")
 
 
 run_cases()

@@ -1,6 +1,6 @@
 //! A builder's part in carrying: it signs for what carriers bring, and passes it on to the other builders.
 //!
-//! A pooled parcel goes on whole, the first time. So do a few that were outbid or come again, since the others may
+//! A parcel that is pooled or has paid goes on whole, the first time. So do a few that were outbid or come again, since the others may
 //! take them, or owe a quote. Of anything else the others are only asked whether they hold it, so
 //! neither junk nor replays are multiplied.
 
@@ -163,7 +163,7 @@ impl Exchange {
         let wants_quotes = request.is_urgent || is_for_others;
         let is_outbid = matches!(&finding, Finding::Refused(_, refusal)
             if !refusal.conflicts.is_empty() || wants_quotes && refusal.shortfall_sat.or(refusal.bump_sat()).is_some());
-        let ground = if offer.fee_gain_sat.is_some() {
+        let ground = if offer.paid_sat.is_some() {
             self.signer.subscribe((link, &request), true, watches, cx.now);
             Some(Ground::New)
         } else if finding == Finding::Holding {
@@ -172,7 +172,7 @@ impl Exchange {
             (is_outbid && request.rank > 0).then_some(Ground::Unpaid)
         };
         self.answer(link, &request, [(key, finding)]);
-        let paid = paid_bytes(&request, offer.fee_gain_sat.unwrap_or(0));
+        let paid = paid_bytes(&request, offer.paid_sat.unwrap_or(0));
         let is_paid = paid > 0 && (!request.is_urgent || paid >= offer.bytes);
         if is_paid || !self.is_of_a_flood(link, &request, cx) {
             self.tell_others(link, *request, ground, neighbours, cx);

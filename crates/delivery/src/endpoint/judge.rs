@@ -44,8 +44,8 @@ pub(super) struct Offer {
     pub is_batched: bool,
     /// That of the first part that did not get in.
     pub answer: Answer,
-    /// Present if it has added to the pool.
-    pub fee_gain_sat: Option<u64>,
+    /// Present if it has added to the pool, or [paid](Verdict::paid_sat) without.
+    pub paid_sat: Option<u64>,
     /// What watching it has cost.
     pub ops: u64,
     /// The size of its transactions.
@@ -158,7 +158,7 @@ impl Judge {
 impl Offer {
     /// The `priority` orders it among those of its origin.
     pub fn new(origin: Origin, watch: Watch, priority: u32, request: Option<Box<Request>>) -> Self {
-        let (fee_gain_sat, ops, childless, blockers, parts_left) = Default::default();
+        let (paid_sat, ops, childless, blockers, parts_left) = Default::default();
         let answer = Answer::Holding;
         Self {
             origin,
@@ -166,7 +166,7 @@ impl Offer {
             request,
             is_batched: false,
             answer,
-            fee_gain_sat,
+            paid_sat,
             ops,
             bytes: 0,
             priority,
@@ -206,13 +206,14 @@ impl Offer {
 
     fn note(&mut self, token: u64, verdict: Verdict, cx: &mut Context<'_>) {
         self.parts_left -= 1;
+        let has_added = matches!(&verdict.outcome, Outcome::Accepted(it) if it.has_added());
+        if let Some(link) = self.origin.link().filter(|_| has_added || verdict.paid_sat > 0) {
+            *self.paid_sat.get_or_insert(0) += verdict.paid_sat;
+            cx.outbox.credit(link, verdict.paid_sat);
+        }
         match verdict.outcome {
-            Outcome::Accepted(accepted) => {
-                if let Some(link) = self.origin.link().filter(|_| accepted.has_added()) {
-                    *self.fee_gain_sat.get_or_insert(0) += accepted.fee_gain_sat();
-                    cx.outbox.credit(link, accepted.fee_gain_sat());
-                }
-                if accepted.has_added() && self.has_last_child(&verdict.txs) {
+            Outcome::Accepted(_) => {
+                if has_added && self.has_last_child(&verdict.txs) {
                     self.withdraw_advice();
                 }
                 if let Some((txid, refusal)) = heavier_twin(&verdict.txs, cx.pool) {

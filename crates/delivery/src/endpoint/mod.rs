@@ -151,13 +151,12 @@ impl Endpoint {
         let Some(offer) = self.judge.handle_verdict(verdict, cx) else { return };
         if let Watch::Courier(link, id) = offer.watch {
             // A rescue also pays for its own checks and repeats.
-            if let Some(fee_sat) = offer.fee_gain_sat.filter(|_| offer.origin.link() != Some(link))
-            {
+            if let Some(fee_sat) = offer.paid_sat.filter(|_| offer.origin.link() != Some(link)) {
                 cx.outbox.credit(link, fee_sat);
                 cx.intake.reward(Origin::Courier(link));
             }
             self.pace_refusals(&offer, cx);
-            let has_added = offer.fee_gain_sat.is_some();
+            let has_added = offer.paid_sat.is_some();
             let warning =
                 if has_added { None } else { charge(Origin::Courier(link), offer.ops, cx) };
             self.count(&offer.answer, has_added);

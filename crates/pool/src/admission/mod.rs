@@ -58,6 +58,9 @@ pub struct Options {
     /// If no member is new, its lighter witnesses take their twins' places all the same. Nothing pays
     /// for that, so it is no replacement, and must not be relayed.
     pub swaps_unpaid: bool,
+    /// Some node has acknowledged it, so it may end a signature script in a small number. So may whatever
+    /// [skips its signatures](Self::skip_signatures).
+    pub is_saved: bool,
     /// Only so many of the first transactions are the sender's, and a quote is for one of those. By default, all.
     pub own_txs: Option<usize>,
     /// Who wants the verdict, which decides how much work it may take.
@@ -234,6 +237,9 @@ impl Pool {
         if resolved.newcomers.is_empty() {
             let proposal = self.propose_unpaid(&resolved)?;
             return Ok(Plan { resolved, proposal, needs_drain });
+        }
+        if !options.is_saved && !options.skip_signatures {
+            resolved.newcomers.iter().try_for_each(|new| crate::policy::check_unsaved(new.tx))?;
         }
         if options.sender != Sender::Local {
             self.limit_reach(&resolved)?;

@@ -48,6 +48,8 @@ pub(super) struct Candidate {
     /// Whether its signatures are to be verified even if it is refused, and whether that has found them good.
     pub is_to_carry: bool,
     pub is_proven: bool,
+    /// Whether its fees count as paid although the pool has no room for it.
+    pub pays: bool,
 }
 
 impl Candidate {
@@ -85,6 +87,7 @@ impl Candidate {
             is_remainder: false,
             is_to_carry: false,
             is_proven: false,
+            pays: false,
             txs,
         }
     }
@@ -119,9 +122,9 @@ impl Candidate {
         true
     }
 
-    pub fn into_verdict(self, outcome: Outcome) -> Verdict {
+    pub fn into_verdict(self, outcome: Outcome, paid_sat: u64) -> Verdict {
         let Self { origin, token, txs, target, spent_ops: cost_ops, is_proven, .. } = self;
-        Verdict { origin, token, txs, target, outcome, cost_ops, is_proven }
+        Verdict { origin, token, txs, target, outcome, cost_ops, is_proven, paid_sat }
     }
 }
 

@@ -5,6 +5,7 @@ use ferro_pool::{Accepted, Options, Pool, Reason, Refusal, Sender, SignatureChec
 use ferro_wire::gossip::Scope;
 
 use super::candidate::Candidate;
+use super::payers::Payers;
 use super::relatives::{MAX_PACKAGE_TXS, grow};
 use super::unpaid::Unpaid;
 use super::{Context, Origin};
@@ -18,13 +19,22 @@ const SECOND_TRY_OPS: u64 = 130_000;
 pub(super) fn judge(
     candidate: &mut Candidate,
     unpaid: &Unpaid,
+    payers: &Payers,
     quote_ops: u64,
     cx: &mut Context<'_>,
 ) -> (Result<Accepted, Refusal>, Option<SignatureCheck>) {
     let mut check = None;
-    let answer = try_each_way(candidate, unpaid, quote_ops, &mut check, cx);
+    let mut answer = try_each_way(candidate, unpaid, quote_ops, &mut check, cx);
+    let is_carried = matches!(candidate.origin, Origin::Carried(..));
+    let may_pay = is_carried
+        && answer.as_ref().is_err_and(|refusal| payers.may_pay(&candidate.txs, refusal, cx.pool));
+    let wants_proof = candidate.is_to_carry || may_pay;
+    if wants_proof {
+        answer = answer.map_err(|refusal| prove(candidate, refusal, cx));
+    }
+    candidate.pays = may_pay && candidate.is_proven;
     let without_verdict = || match answer.as_ref().err()? {
-        refusal if candidate.is_to_carry && refusal.reason == Reason::Unverified => {
+        refusal if wants_proof && refusal.reason == Reason::Unverified => {
             cx.pool.signature_check(&candidate.txs, cx.view)
         }
         refusal => cx.pool.signature_check_for(refusal, &candidate.txs, cx.view),
@@ -44,7 +54,8 @@ fn try_each_way(
     let (unix_s, sender) = (cx.clock.unix_s().into(), Sender::Peer { quote_ops });
     // Otherwise whoever is first with a heavier twin would set a wallet's feerate at this builder.
     let swaps_unpaid = candidate.origin.is_parcel() && !candidate.is_to_carry;
-    let options = Options { unix_s, sender, swaps_unpaid, ..Options::default() };
+    let is_saved = candidate.origin.is_parcel();
+    let options = Options { unix_s, sender, swaps_unpaid, is_saved, ..Options::default() };
     let (start_ops, mut may_grow) = (cx.pool.metered_ops(), true);
     loop {
         let answer;
@@ -53,9 +64,7 @@ fn try_each_way(
             Err(refusal) => refusal,
             accepted => return accepted,
         };
-        if candidate.is_to_carry {
-            return Err(prove(candidate, refusal, cx));
-        } else if cx.pool.metered_ops() - start_ops >= SECOND_TRY_OPS {
+        if candidate.is_to_carry || cx.pool.metered_ops() - start_ops >= SECOND_TRY_OPS {
             return Err(refusal);
         }
         if may_grow && add_relatives(candidate, &refusal, unpaid, cx.pool) {

@@ -55,7 +55,12 @@ impl Intake {
             }
         };
         candidate.spent_ops += ops;
-        if matches!(&outcome, Outcome::Accepted(accepted) if accepted.has_added()) {
+        let (is_useful, paid_sat) = match &outcome {
+            Outcome::Accepted(accepted) => (accepted.has_added(), accepted.fee_gain_sat()),
+            _ if candidate.pays => (true, self.payers.collect(&candidate.txs, cx)),
+            _ => (false, 0),
+        };
+        if is_useful {
             self.stats.useful_ops += candidate.spent_ops;
             self.meter.reward(origin);
         } else {
@@ -69,7 +74,7 @@ impl Intake {
         };
         // A fee that is lacking must not be held against a parent that nobody sent alone.
         if !candidate.is_remainder || matches!(outcome, Outcome::Accepted(_)) {
-            self.verdicts.push(candidate.into_verdict(outcome));
+            self.verdicts.push(candidate.into_verdict(outcome, paid_sat));
         }
         if let Some((link, offence)) = offender {
             cx.outbox.close(link, CloseReason::Misbehaved(offence));

@@ -90,8 +90,11 @@ pub struct Verdict {
     /// All the work that it took, signatures included, in operations of about 15 ns.
     pub cost_ops: u64,
     /// Whether it was refused, and yet its coins and signatures are good. Only
-    /// [`Intake::submit_to_carry`](super::Intake::submit_to_carry) finds that out.
+    /// [`Intake::submit_to_carry`](super::Intake::submit_to_carry) always finds that out.
     pub is_proven: bool,
+    /// What it has added to the pool's fees. If it was carried, and only lacks room, its verified fees count
+    /// instead, provided that they meet the going price and its coins have not paid before.
+    pub paid_sat: u64,
 }
 
 /// The kinds of [`Verdict`].

@@ -15,6 +15,7 @@ use super::traffic::Scene;
 
 const QUOTED: Options = Options {
     swaps_unpaid: false,
+    is_saved: false,
     own_txs: None,
     unix_s: 0,
     max_feerate: None,

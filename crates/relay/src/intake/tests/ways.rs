@@ -40,6 +40,37 @@ fn a_carrier_proves_what_its_own_pool_refuses() {
 }
 
 #[test]
+fn a_verified_fee_of_the_going_price_pays_once_at_a_full_pool() {
+    for is_to_carry in [false, true] {
+        let mut rig = Rig::new();
+        let limits = Limits { max_vbytes: 200_000, ..Limits::default() };
+        rig.pool = Pool::new(limits, rig.verifier.clone(), 1);
+        for coin in 100..103 {
+            rig.plant(&[spend([coin]).pad(90_000).fee_sat(9_000_000 + u64::from(coin)).build()]);
+        }
+        rig.intake.set_going_price(FeeRate::new(10, 1));
+        let link = rig.open(Purpose::Gossip).link().unwrap();
+        let origin = Origin::Carried(link, Cargo::Package);
+        for (tx, paid_sat, what) in [
+            (spend([0]).fee_sat(500), 0, "under the going price"),
+            (spend([0]).fee_sat(5_000), 5_000, "the first spender"),
+            (spend([0]).fee_sat(5_000), 0, "a replay"),
+            (spend([1, 0]).fee_sat(6_000), 0, "a second spender"),
+            (spend([2]).fee_sat(5_000).bad_signature(), 0, "a forgery"),
+        ] {
+            let tx = tx.build();
+            let arrival =
+                Arrival { origin, token: 0, target: tx.txid(), txs: vec![tx].into(), priority: 0 };
+            let submit = if is_to_carry { Intake::submit_to_carry } else { Intake::submit };
+            submit(&mut rig.intake, arrival, &rig.pool);
+            let [verdict] = &rig.settle()[..] else { panic!("it gets one verdict") };
+            assert!(!matches!(verdict.outcome, Outcome::Accepted(_)), "{what}");
+            assert_eq!(verdict.paid_sat, paid_sat, "{what}");
+        }
+    }
+}
+
+#[test]
 fn the_best_payments_that_builders_pass_on_overtake_a_backlog_and_none_starves() {
     let mut rig = Rig::new();
     let builders = [1, 2].map(|key| {
