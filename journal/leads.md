@@ -23,7 +23,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - A first submission while a heavy twin is confirmed saves the heavy witness.
 - Strangers' submissions share one line with wallets' `sendrawtransaction`, and one that hangs up gives back its place while its call stays queued.
 - During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
-- A builder that is cut off gives final refusals that a newer block could lift.
 
 ## Found since 063c7cb4
 
@@ -36,4 +35,4 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - In an overloaded `ferro throughput`, 2 of 720,727 transactions reached no sink.
 - `a_paused_peer_is_dropped_and_linked_again_when_it_resumes` timed out once, and passed 26 times since.
 - A file that is named `rulings` in the data directory stops the start.
-- Three checks are wider than they need be. The model of restores accepts either outcome in [two situations](forks.md). `restarted_builder_has_its_peers_pools_before_it_makes_a_block` waits until the relay has the payments, which hides a miss in 9 of 24 tries. The tower's model and simulator excuse arrivals after a rise of the floor, and any refusal whose only conflict is the trigger.
+- Two checks are wider than they need be. The model of restores accepts either outcome in [two situations](forks.md). The tower's model and simulator excuse arrivals after a rise of the floor, and any refusal whose only conflict is the trigger.

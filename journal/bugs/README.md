@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-645 of 670 are fixed, and 13 are physical limits.
+648 of 673 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -272,6 +272,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [confirmed-member-makes-a-package-too-large](confirmed-member-makes-a-package-too-large.md) | 2 | wrong answer, broken promise | fixed |
 | [conflict-in-a-wide-family-goes-unseen](conflict-in-a-wide-family-goes-unseen.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
+| [cut-off-builder-gives-final-refusals](cut-off-builder-gives-final-refusals.md) | 2 | wrong answer | fixed |
 | [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | fixed |
 | [dashboard-denies-receipts](dashboard-denies-receipts.md) | 2 | wrong answer | fixed |
 | [dashboard-hides-armed-records](dashboard-hides-armed-records.md) | 2 | wrong answer | fixed |
@@ -333,6 +334,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [remainder-takes-its-ancestor-s-receipt](remainder-takes-its-ancestor-s-receipt.md) | 2 | wrong answer | fixed |
 | [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | fixed |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
+| [restarted-builder-prices-an-empty-pool](restarted-builder-prices-an-empty-pool.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
 | [restore-gives-up-on-a-silent-member](restore-gives-up-on-a-silent-member.md) | 2 | wrong answer | fixed |
 | [restore-revives-an-abandoned-remainder](restore-revives-an-abandoned-remainder.md) | 2 | wrong answer | fixed |
@@ -668,6 +670,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeat-of-a-confirmed-package-loses-its-priority](repeat-of-a-confirmed-package-loses-its-priority.md) | 3 | broken promise | fixed |
 | [rescue-waits-behind-a-burst-of-payments](rescue-waits-behind-a-burst-of-payments.md) | 3 | broken promise | fixed |
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
+| [restarted-builder-forgets-a-carried-payment](restarted-builder-forgets-a-carried-payment.md) | 3 | broken promise | fixed |
 | [restored-group-refuses-its-next-backup](restored-group-refuses-its-next-backup.md) | 3 | broken promise | fixed |
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |

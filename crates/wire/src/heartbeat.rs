@@ -59,6 +59,17 @@ impl Proof {
     }
 }
 
+/// How much of its pool a builder has read back from its peers since it started. Beyond that, its report is too low.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refilled {
+    /// All of it.
+    Wholly = 0,
+    /// What its next block holds.
+    NextBlock = 1,
+    /// Less than that.
+    Partly = 2,
+}
+
 /// What a builder says about itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BuilderStatus {
@@ -68,6 +79,8 @@ pub struct BuilderStatus {
     pub tip: BuildersTip,
     /// What its pool and its next block cost.
     pub report: Report,
+    /// How far that report holds.
+    pub refilled: Refilled,
     /// The builders that it has a gossip link to.
     pub builder_peers: BuilderSet,
     /// The digest of its latest snapshot of the coins.
@@ -109,13 +122,20 @@ impl Heartbeat {
     }
 
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let (builder, stamp, is_ready) = (reader.u16()?, reader.varint()?, reader.flag()?);
+        let (builder, stamp, state) = (reader.u16()?, reader.varint()?, reader.u8()?);
+        let is_ready = state & 1 != 0;
+        let refilled = match state >> 1 {
+            0 => Refilled::Wholly,
+            1 => Refilled::NextBlock,
+            2 => Refilled::Partly,
+            _ => return Err(WireError::Invalid("builder's state")),
+        };
         let hash = BlockHash::from_byte_array(reader.array()?);
         let tip = BuildersTip { hash, height: reader.u32()? };
         let report = read_report(reader)?;
         let builder_peers = BuilderSet::from_le_bytes(reader.array()?);
         let snapshot = reader.flag()?.then(|| reader.array()).transpose()?;
-        let status = BuilderStatus { is_ready, tip, report, builder_peers, snapshot };
+        let status = BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot };
         Ok(Self { builder, stamp, status, root: read_nonce(reader)?, signature: reader.array()? })
     }
 
@@ -124,8 +144,12 @@ impl Heartbeat {
     }
 
     fn write_unsigned<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        let BuilderStatus { is_ready, tip, report, builder_peers, snapshot } = &self.status;
-        writer.u16(self.builder).varint(self.stamp).flag(*is_ready);
+        let BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot } =
+            &self.status;
+        writer
+            .u16(self.builder)
+            .varint(self.stamp)
+            .u8(u8::from(*is_ready) | (*refilled as u8) << 1);
         writer.bytes(tip.hash.as_ref()).u32(tip.height);
         write_report(writer, report).bytes(&builder_peers.to_le_bytes()).flag(snapshot.is_some());
         writer.bytes(snapshot.as_slice().as_flattened()).bytes(&self.root.0)

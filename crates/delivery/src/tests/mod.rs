@@ -203,8 +203,14 @@ impl Network {
     fn say_ready(&mut self, link: LinkId) {
         let at = self.builders.iter().position(|builder| builder.link == Some(link)).unwrap();
         let (tip, report) = (self.chain.tip().into(), Report::of(&self.builders[at].pool));
-        let status =
-            BuilderStatus { is_ready: true, tip, report, builder_peers: 0, snapshot: None };
+        let status = BuilderStatus {
+            is_ready: true,
+            tip,
+            report,
+            refilled: ferro_wire::heartbeat::Refilled::Wholly,
+            builder_peers: 0,
+            snapshot: None,
+        };
         let word = ReceivedBeat {
             status,
             round: Round::FIRST,

@@ -26,7 +26,7 @@ use ferro_wire::{Clock, Moment};
 
 use api::Source;
 pub use api::{Assembled, Assembly, BlockCall, BlockRefusal};
-use refill::Refill;
+use refill::{Filling, Refill};
 use schedule::Schedule;
 
 use crate::{CallId, Job, Output, Reply};
@@ -58,6 +58,7 @@ pub(crate) struct Orders {
     queue: VecDeque<Order>,
     stage: Stage,
     refill: Refill,
+    filling: Filling,
     /// Present while the first order's template is being collected.
     draft: Option<TemplateDraft>,
 }
@@ -99,6 +100,7 @@ impl Orders {
             queue: VecDeque::new(),
             stage: Stage::Waiting,
             refill: Refill::Due { least: Duration::ZERO },
+            filling: Filling::Best,
             draft: None,
         }
     }

@@ -57,6 +57,7 @@ impl Node {
         let block = &self.chain.tree()[shown];
         let tip = BuildersTip { hash: block.hash(), height: block.height() };
         beacon.set_tip(tip, is_ready);
+        beacon.set_refilled(self.orders.refilled());
         if let Some(own) = beacon.set_snapshot(self.snapshots.digest(), &self.pool, self.clock.now)
         {
             self.snapshots.handle_heartbeat(&own, &self.chain);
@@ -101,7 +102,7 @@ impl Node {
         if self.saved.awaited_round().is_some() {
             self.saved.handle_answered(self.listener.answered_round(now));
         }
-        if before.is_none_or(|old| (old.report, old.is_ready) != (status.report, status.is_ready)) {
+        if before != Some(status) {
             self.follow_reports();
         }
         if before.is_none_or(|old| (old.tip, old.is_ready) != (status.tip, status.is_ready)) {

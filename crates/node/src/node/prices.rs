@@ -4,8 +4,10 @@ use ferro_chain::{ChainView, TipChange};
 use ferro_linearize::FeeRate;
 use ferro_pool::BlockEvidence;
 use ferro_relay::heartbeats::FRESH_FOR;
+use ferro_sync::readiness::Unready;
 use ferro_wire::Moment;
 use ferro_wire::courier::Report;
+use ferro_wire::heartbeat::Refilled;
 
 use crate::Node;
 use crate::prices::{Confidence, estimate_feerate, with_rounding_margin};
@@ -33,14 +35,44 @@ impl Node {
     }
 
     /// The feerate that should get a small package confirmed within `target_blocks`, from 1 up.
-    pub fn estimate_feerate(&self, target_blocks: usize, confidence: Confidence) -> FeeRate {
-        let report =
-            if self.is_builder() { Some(Report::of(&self.pool)) } else { self.going.reported() };
+    pub fn estimate_feerate(
+        &self,
+        target_blocks: usize,
+        confidence: Confidence,
+    ) -> Result<FeeRate, Unready> {
+        let report = self.report_for(target_blocks)?;
         let estimate =
             estimate_feerate(self.chain.recent_prices(), report, target_blocks, confidence);
         // This node must accept what it recommends, by one way in or the other.
         let price = estimate.higher(self.pool.entry_price().lower(self.going_price()));
-        with_rounding_margin(price, self.pool.limits().min_relay_feerate())
+        Ok(with_rounding_margin(price, self.pool.limits().min_relay_feerate()))
+    }
+
+    /// What an estimate goes by, beside the blocks. It is an error if that would be a pool which is still refilling.
+    fn report_for(&self, target_blocks: usize) -> Result<Option<Report>, Unready> {
+        if !self.is_builder() {
+            let is_heard = self.going.is_quorum(self.situation().fresh_beats().count());
+            let report = self.going.reported();
+            return if is_heard && report.is_none() { Err(Unready::Refilling) } else { Ok(report) };
+        }
+        let own = Report::of(&self.pool);
+        match self.orders.refilled() {
+            Refilled::Wholly => Ok(Some(own)),
+            Refilled::NextBlock if target_blocks == 1 => Ok(Some(own)),
+            Refilled::NextBlock | Refilled::Partly => {
+                let others = self.chain.params().builders.len() - 1;
+                let theirs = self.going.agreed_by(others / 2 + 1, &self.heard_prices());
+                theirs.map(|theirs| Some(own.at_least(theirs))).ok_or(Unready::Refilling)
+            }
+        }
+    }
+
+    /// The prices of the builders that are heard.
+    fn heard_prices(&self) -> Vec<Report> {
+        let now = self.clock.now;
+        let histories = self.listener.histories();
+        let heard = histories.filter(|it| it.last_ready().is_some_and(|beat| beat.is_fresh(now)));
+        heard.filter_map(|history| history.prices()).collect()
     }
 
     /// The median price of the last three blocks, and at least the minimum relay feerate.
@@ -90,9 +122,7 @@ impl Node {
     /// Takes the prices in the builders' fresh heartbeats.
     pub(super) fn follow_reports(&mut self) {
         if !self.is_builder() {
-            let reports: Vec<_> =
-                self.situation().fresh_beats().map(|beat| beat.status.report).collect();
-            self.going.handle_reports(&reports);
+            self.going.handle_reports(&self.heard_prices());
             let expiries = self.situation().fresh_beats().map(|beat| beat.at + FRESH_FOR);
             self.going.expires_at = expiries.min().unwrap_or(Moment::NEVER);
         }

@@ -88,16 +88,25 @@ impl GoingPrice {
     /// them, and a missing report counts as the lowest.
     pub fn handle_reports(&mut self, reports: &[Report]) {
         self.report_count = reports.len();
-        self.reported = reports.len().checked_sub(self.quorum).map(|place| Report {
-            floor: self.reached_by(self.quorum, reports.iter().map(|report| report.floor)),
-            next_block: self
-                .reached_by(self.quorum, reports.iter().map(|report| report.next_block)),
+        self.reported = self.agreed_by(self.quorum, reports);
+    }
+
+    /// Whether so many builders are enough to name a price.
+    pub fn is_quorum(&self, builders: usize) -> bool {
+        builders >= self.quorum
+    }
+
+    /// What `quorum` of these reports ask at the least, if there are that many.
+    pub fn agreed_by(&self, quorum: usize, reports: &[Report]) -> Option<Report> {
+        reports.len().checked_sub(quorum).map(|place| Report {
+            floor: self.reached_by(quorum, reports.iter().map(|report| report.floor)),
+            next_block: self.reached_by(quorum, reports.iter().map(|report| report.next_block)),
             backlog: std::array::from_fn(|depth| {
                 let mut bands: Vec<_> =
                     reports.iter().map(|report| report.backlog[depth]).collect();
                 *bands.select_nth_unstable(place).1
             }),
-        });
+        })
     }
 
     /// `connected` blocks have joined the chain, which now ends in `blocks`, newest first.

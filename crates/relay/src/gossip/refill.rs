@@ -1,8 +1,8 @@
 //! How far a builder has come with reading its neighbours' pools, before it makes a block from its own.
 
 use ferro_pool::Pool;
-use ferro_wire::Moment;
 use ferro_wire::gossip::Magnitude;
+use ferro_wire::{LinkId, Moment};
 
 use super::Gossip;
 
@@ -35,6 +35,17 @@ impl Gossip {
         }
         let most = if 2 * heard >= counted { Heard::Half } else { Heard::Few };
         (if is_all { Heard::All } else { most }, progress_at)
+    }
+
+    /// Whether at least half of the neighbours' pools have been read to their ends. Strangers count as above.
+    pub fn has_read_pools(&self) -> bool {
+        let neighbours = &self.common.neighbours;
+        let has_chosen = neighbours.values().any(|neighbour| !neighbour.is_stranger());
+        let counted = neighbours.iter().filter(|(_, it)| !has_chosen || !it.is_stranger());
+        let is_read = |link: LinkId| {
+            !self.sync.is_passing(link) && !self.downloads.awaits_listed(link, Magnitude::default())
+        };
+        counted.map(|(&link, _)| if is_read(link) { 1 } else { -1 }).sum::<i32>() >= 0
     }
 
     /// Forgets that any have been, and reads them all again.

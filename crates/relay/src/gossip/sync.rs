@@ -173,6 +173,11 @@ impl PoolSync {
         (self.peers[&link].best_due <= now, self.peers[&link].listed_at)
     }
 
+    /// Whether a pass through this peer's pool is under way, or has yet to begin.
+    pub(super) fn is_passing(&self, link: LinkId) -> bool {
+        self.peers[&link].is_pressing()
+    }
+
     /// Reads every pool again from the top.
     pub(super) fn ask_for_best(&mut self, now: Moment) {
         self.stale_before = now;

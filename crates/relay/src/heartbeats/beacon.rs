@@ -8,7 +8,7 @@ use std::time::Duration;
 use ferro_chain::BuilderKey;
 use ferro_pool::Pool;
 use ferro_wire::courier::{BuilderSet, BuildersTip, Report};
-use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof};
+use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof, Refilled};
 use ferro_wire::{LinkId, Moment};
 
 use super::PERIOD;
@@ -45,6 +45,7 @@ pub struct Beacon {
     seen_changes: u64,
     next_look_at: Moment,
     is_ready: bool,
+    refilled: Refilled,
     tip: BuildersTip,
     snapshot: Option<[u8; 32]>,
     /// The gossip links to other builders.
@@ -65,6 +66,7 @@ impl Beacon {
             seen_changes: 0,
             next_look_at: now,
             is_ready: false,
+            refilled: Refilled::Partly,
             tip,
             snapshot: None,
             builder_peers: BTreeMap::new(),
@@ -75,6 +77,13 @@ impl Beacon {
     pub fn set_tip(&mut self, tip: BuildersTip, is_ready: bool) {
         if (tip, is_ready) != (self.tip, self.is_ready) {
             (self.tip, self.is_ready, self.told) = (tip, is_ready, None);
+        }
+    }
+
+    /// The same for its pool.
+    pub fn set_refilled(&mut self, refilled: Refilled) {
+        if refilled != self.refilled {
+            (self.refilled, self.told) = (refilled, None);
         }
     }
 
@@ -192,7 +201,7 @@ impl Beacon {
 
     fn status(&self, report: Report) -> BuilderStatus {
         let builder_peers = self.builder_peers.values().fold(0, |set, bit| set | bit);
-        let Self { is_ready, tip, snapshot, .. } = *self;
-        BuilderStatus { is_ready, tip, report, builder_peers, snapshot }
+        let Self { is_ready, tip, refilled, snapshot, .. } = *self;
+        BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot }
     }
 }

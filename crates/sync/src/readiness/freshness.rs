@@ -67,9 +67,9 @@ impl Readiness {
             .or((is_cut_off && self.needs_builders(cx)).then_some(Unready::CutOff))
     }
 
-    /// Whether it is a stale relay, whose refusals the blocks that it has missed could undo.
+    /// Whether it is a stale node, whose refusals the blocks that it has missed could undo.
     pub fn doubts_refusals(&self, cx: &Context<'_>) -> bool {
-        self.needs_builders(cx) && self.may_lack_blocks(cx) || cx.chain.awaits_new_coins()
+        !self.hearing.is_assumed && self.may_lack_blocks(cx) || cx.chain.awaits_new_coins()
     }
 
     /// Takes account of a new word, or a new tip.
@@ -133,7 +133,7 @@ impl Readiness {
         self.hearing.confirmed_at.is_some_and(|at| cx.clock.now - at < span)
     }
 
-    /// Each side of a partition goes on making blocks, so a builder answers whatever it hears.
+    /// Each side of a partition goes on making blocks, so a builder gives reads whatever it hears.
     fn needs_builders(&self, cx: &Context<'_>) -> bool {
         !cx.is_builder && !self.hearing.is_assumed
     }

@@ -35,6 +35,8 @@ pub enum Unready {
     Stale,
     /// No builder has borne out its tip for so long that it gives no reads.
     CutOff,
+    /// Builders that have just started are reading their pools back, so it knows no price.
+    Refilling,
 }
 
 impl fmt::Display for Unready {
@@ -74,6 +76,9 @@ impl fmt::Display for Unready {
             Self::Reorganizing => f.write_str("it is in the middle of a deep reorganization"),
             Self::Stale => f.write_str(
                 "no builder has lately confirmed its tip, and it would refuse this for a reason that a newer block could change",
+            ),
+            Self::Refilling => f.write_str(
+                "a builder has just started, and gives no price until it has read its pool back",
             ),
             Self::CutOff => f.write_str(
                 "no builder has lately confirmed its tip, which may be old. It still saves and sends packages",

@@ -43,6 +43,15 @@ impl Report {
         Self { floor: pool.floor(), next_block: pool.next_block_price(), backlog }
     }
 
+    /// This report, with the other's prices where those are higher. The floor is a fact of this pool, and stays.
+    pub fn at_least(self, other: Self) -> Self {
+        Self {
+            floor: self.floor,
+            next_block: self.next_block.higher(other.next_block),
+            backlog: std::array::from_fn(|depth| self.backlog[depth].max(other.backlog[depth])),
+        }
+    }
+
     /// Whether the two prices of the next block differ little.
     pub fn is_near(self, other: Self) -> bool {
         let (own, other) = (self.next_block, other.next_block);

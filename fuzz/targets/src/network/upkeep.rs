@@ -107,6 +107,7 @@ impl World {
         let backlog = std::array::from_fn(|_| Band::from_number(choices.number() as u16));
         let hash = choices.pick(&self.blocks).expect("there is genesis").hash();
         let status = BuilderStatus {
+            refilled: ferro_wire::heartbeat::Refilled::Wholly,
             is_ready: choices.below(4) < 3,
             tip: BuildersTip { hash, height: choices.number() as u32 },
             report: Report { floor, next_block, backlog },

@@ -49,7 +49,8 @@ fn estimatesmartfee(args: &Args) -> Result<Plan, RpcError> {
         }
     };
     Ok(Plan::read(move |node| {
-        let feerate = Coins::at_least_per_kvb(node.estimate_feerate(blocks as usize, confidence));
+        let estimate = node.estimate_feerate(blocks as usize, confidence);
+        let feerate = Coins::at_least_per_kvb(estimate.map_err(RpcError::not_ready)?);
         Answer::of(Estimate { feerate, blocks })
     }))
 }

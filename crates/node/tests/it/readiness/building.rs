@@ -127,6 +127,16 @@ fn a_builder_reads_its_peers_pools_down_to_what_its_block_holds() {
 }
 
 #[test]
+fn a_restarted_builder_gives_senders_time_to_dial_again() {
+    let mut rig = chain_of(layout(1, 1, &[(0, 1)]), 1);
+    rig.restart(0);
+    rig.first_answer(0, 10);
+    let (started, order) = (rig.clock().now, rig.call(0, generate(None)));
+    rig.block_for(order, 10).unwrap();
+    assert!(rig.clock().now - started >= Duration::from_millis(1_500));
+}
+
+#[test]
 fn a_woken_builder_waits_for_pools_only_once_it_has_the_chain() {
     let mut rig = chain_of(layout(2, 0, &[]), 1);
     rig.hosts[1].is_paused = true;
