@@ -58,6 +58,8 @@ pub struct Log {
     torn_bytes: u64,
     /// No live record lies before this position.
     cleaned_to: u64,
+    /// Cleaning goes on until the [unstamped row](super::unstamped) at this position is gone.
+    last_unstamped: u64,
     mending: Mending,
 }
 
@@ -96,6 +98,7 @@ impl Log {
             end: replayed.end,
             torn_bytes: replayed.torn_bytes,
             cleaned_to: replayed.index.segments[0].start,
+            last_unstamped: replayed.last_unstamped,
             mending: Mending::default(),
             reader: SavedReader::new(path, replayed.index),
         };
@@ -126,6 +129,7 @@ impl Log {
             is_newest_recorded: false,
             torn_bytes: 0,
             cleaned_to: 0,
+            last_unstamped: 0,
             mending: Mending::default(),
         };
         log.copy_records_before(start)?;

@@ -21,6 +21,7 @@ mod slots;
 mod spares;
 #[cfg(test)]
 mod tests;
+mod unstamped;
 mod upgrade;
 
 use std::path::{Path, PathBuf};

@@ -4,6 +4,7 @@ use super::entry::{self, Found, HEAD_BYTES, Head};
 use super::error::Failure;
 use super::index::Index;
 use super::segment::Segment;
+use super::unstamped::UnstampedRows;
 
 /// What a log holds.
 #[derive(Debug, Default)]
@@ -13,13 +14,15 @@ pub struct Replayed {
     pub end: u64,
     /// How far beyond `end` a torn write has left bytes.
     pub torn_bytes: u64,
+    /// The position of the last [unstamped row](super::unstamped) that is deleted, or 0.
+    pub last_unstamped: u64,
 }
 
 /// Reads `segments`, which are oldest first. `acknowledged` is a position that the log has reached.
 pub fn replay(segments: Vec<Segment>, acknowledged: u64) -> Result<Replayed, Failure> {
     let [oldest, newest] = [&segments[0], &segments[segments.len() - 1]];
     let mut log = Replayed { end: oldest.start, ..Replayed::default() };
-    let mut needed_from = 0;
+    let (mut needed_from, mut unstamped) = (0, UnstampedRows::default());
     for segment in &segments {
         if segment.start != log.end || segment.secret != oldest.secret {
             let name = segment.name();
@@ -32,6 +35,9 @@ pub fn replay(segments: Vec<Segment>, acknowledged: u64) -> Result<Replayed, Fai
             match entry::find(rest, segment.address(log.end)) {
                 Found::Entry(head, entry) => {
                     log.index.apply(log.end, entry);
+                    let deleted =
+                        entry::changes(entry).filter_map(|it| unstamped.follow(it, log.end));
+                    log.last_unstamped = deleted.fold(log.last_unstamped, u64::max);
                     needed_from = head.needed_from;
                     log.end += entry.len() as u64;
                     rest = &rest[entry.len()..];

@@ -14,6 +14,7 @@ use super::index::Index;
 use super::log::{Log, NOTE_FILE, noted_end, read_note};
 use super::reader::SavedReader;
 use super::segment::{GROWTH_BYTES, Segment, name_of};
+use super::unstamped::UnstampedRows;
 use crate::dir::unless_at_fault;
 
 /// More than any segment holds. No position in a file of unknown size may be used again.
@@ -33,6 +34,8 @@ pub struct Remains {
     index: Index,
     /// What was wrong with the segments.
     damage: Vec<String>,
+    /// Each with how much had been wrong before it.
+    unstamped: UnstampedRows,
     /// See [`find_secrets`].
     unstated_secret: Option<u64>,
     /// The segments that gave back nothing at all.
@@ -56,7 +59,8 @@ impl Remains {
         let note = unless_at_fault(dir.open(NOTE_FILE).and_then(|note| read_note(&*note)))?;
         let is_away = opened.is_empty() && note.is_none();
         let (segments, unstated_secret) = find_secrets(opened, &note.unwrap_or_default())?;
-        let mut remains = Self { index, damage: Vec::new(), unstated_secret, unread, is_away };
+        let (damage, unstamped) = Default::default();
+        let mut remains = Self { index, damage, unstamped, unstated_secret, unread, is_away };
         for (at, segment) in segments.iter().enumerate() {
             let next_start = segments.get(at + 1).map(|next| next.start);
             let limit = segment.limit()?.min(next_start.unwrap_or(u64::MAX));
@@ -126,10 +130,12 @@ impl Remains {
             if let Found::Entry(_, entry) = entry::find(rest, segment.address(position(at))) {
                 // A record is deleted once a later copy has taken its place, and that copy may be what is lost.
                 // One that never took effect, or that a wallet has removed, has no such copy, and is deleted twice in a row to say so.
-                let mut last_deleted = None;
+                // An unstamped row has only one deletion. Its copy is later than it, so earlier damage casts no doubt.
+                let (mut last_deleted, damages) = (None, self.damage.len() as u64);
                 for change in entry::changes(entry) {
                     let deleted = change.checksummed.is_none().then_some(change.key);
-                    if deleted.is_none() || deleted == last_deleted || self.damage.is_empty() {
+                    let harmless = self.unstamped.follow(change, damages).unwrap_or(0);
+                    if deleted.is_none() || deleted == last_deleted || damages == harmless {
                         self.index.apply_one(position(at), change);
                     }
                     last_deleted = deleted;

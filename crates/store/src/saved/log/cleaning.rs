@@ -32,7 +32,7 @@ pub(super) enum Mending {
 }
 
 impl Log {
-    /// Whether enough of the log is dead to be worth [cleaning](Self::clean), or some is damaged or can be sealed.
+    /// Whether enough of the log is dead to be worth [cleaning](Self::clean), or some is damaged or outdated.
     pub fn wants_cleaning(&self) -> bool {
         if let Mending::Reported(lost) = &self.mending
             && lost.iter().any(|lost| self.reader.index().is_live(lost.key, lost.position()))
@@ -42,15 +42,16 @@ impl Log {
         let live_bytes = self.reader.index().live_bytes();
         self.size_bytes() - live_bytes > live_bytes / LIVE_PER_DEAD + SLACK_BYTES
             || self.reader.has_suspect_segment()
-            || self.can_seal_oldest()
+            || self.can_renew_oldest()
     }
 
-    /// Sealing frees nothing, so it must not take the room that a nearly full disk has for new records.
-    fn can_seal_oldest(&self) -> bool {
+    /// Whether an earlier release has left what a salvage would misread. Copying that frees next to nothing, so it
+    /// must not take the room that a nearly full disk has for new records.
+    fn can_renew_oldest(&self) -> bool {
         let index = self.reader.index();
         let end = index.segments.get(1).map_or(self.end, |next| next.start);
         let needed_bytes = 2 * (end - self.cleaned_to + GROWTH_BYTES);
-        !index.segments[0].is_sealed
+        (!index.segments[0].is_sealed || index.segments[0].start < self.last_unstamped)
             && self.dir.free_bytes().is_ok_and(|free_bytes| free_bytes >= needed_bytes)
     }
 

@@ -5,6 +5,7 @@ mod disk;
 mod failures;
 mod salvage;
 mod shortages;
+mod unstamped;
 
 use std::collections::BTreeMap;
 
