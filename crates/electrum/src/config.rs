@@ -16,6 +16,8 @@ pub struct Config {
     pub url: String,
     /// A `user:password` of it.
     pub auth: String,
+    /// Or the cookie file in a node's data directory.
+    pub cookie: Option<PathBuf>,
     /// The authorities that sign its certificate, if not the system's.
     pub ca: Option<PathBuf>,
     /// Whether `url` may be `http` although it is on another machine.
@@ -80,6 +82,7 @@ impl Default for Config {
         Self {
             url: "http://127.0.0.1:18643".to_owned(),
             auth: String::new(),
+            cookie: None,
             ca: None,
             allow_cleartext_url: false,
             dir: PathBuf::new(),
@@ -104,13 +107,22 @@ impl Config {
     pub fn load(path: Option<&Path>, overrides: &[Override]) -> Result<Self, ConfigError> {
         let source = Source::read(path.unwrap_or(Path::new("/dev/null")), overrides)?;
         let mut config: Self = source.parse()?;
-        for (key, value) in [("auth", config.auth.as_ref()), ("dir", config.dir.as_os_str())] {
-            if value.is_empty() {
-                let problem = format!("give --{key}, or `{key}` in the file that --config names");
+        let lacks_auth = config.auth.is_empty() && config.cookie.is_none();
+        for (key, is_missing, other) in
+            [("auth", lacks_auth, ", or --cookie"), ("dir", config.dir.as_os_str().is_empty(), "")]
+        {
+            if is_missing {
+                let problem =
+                    format!("give --{key}, or `{key}` in the file that --config names{other}");
                 return Err(ConfigError { place: format!("`{key}` is missing"), problem });
             }
         }
-        source.require_password("auth", &config.auth)?;
+        match config.cookie {
+            Some(_) => {
+                source.require(config.auth.is_empty(), "cookie", "cannot be used with `auth`")?
+            }
+            None => source.require_password("auth", &config.auth)?,
+        }
         source.require_log_filter(&config.log)?;
         if !config.url.contains("://") {
             config.url.insert_str(0, if config.ca.is_some() { "https://" } else { "http://" });
@@ -134,6 +146,7 @@ impl Config {
         let files = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
         files
             .chain(&mut config.ca)
+            .chain(&mut config.cookie)
             .chain([&mut config.dir])
             .for_each(|file| *file = home.join(&file));
         Ok(config)

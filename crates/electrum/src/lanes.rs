@@ -21,6 +21,8 @@ pub enum Lane {
     ShortRead,
     /// Reading a long history or many headers.
     LongRead,
+    /// Making the histogram of the whole pool.
+    Histogram,
     /// Asking the node one thing.
     ShortFetch,
     /// Asking it for all the transactions of a long history.
@@ -32,13 +34,14 @@ pub enum Lane {
 }
 
 impl Lane {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 11] = [
         Self::Next,
         Self::Decode,
         Self::Notify,
         Self::Reread,
         Self::ShortRead,
         Self::LongRead,
+        Self::Histogram,
         Self::ShortFetch,
         Self::LongFetch,
         Self::ShortBroadcast,
@@ -48,6 +51,7 @@ impl Lane {
     /// Its places in all, and those that one address may have or queue for.
     fn places(self) -> [usize; 2] {
         match self {
+            Self::Histogram => [1, 1],
             Self::Decode | Self::LongRead | Self::LongFetch | Self::LongBroadcast => [2, 1],
             Self::Reread | Self::ShortRead => [8, 4],
             Self::ShortFetch => [16, 4],

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use ferro_rpc::auth::Role;
+use ferro_rpc::auth::{Auth, Role};
 use ferro_rpc::client::{Client, Security};
 use ferro_rpc::tls::Trust;
 use futures_util::future::join_all;
@@ -77,9 +77,9 @@ pub async fn run(config: Config, stopping: CancellationToken) -> anyhow::Result<
     let limits = Limits { connections, ..config.limits };
     let trust = Trust::authorities(config.ca.as_deref())?;
     let security = Security { trust, allow_cleartext: config.allow_cleartext_url };
-    let node = || {
-        anyhow::Ok(Client::secured(&config.url, &config.auth, &security)?.with_role(Role::Stranger))
-    };
+    let auth = config.cookie.map_or(Auth::Password(config.auth), Auth::Cookie);
+    let node =
+        || anyhow::Ok(Client::with_auth(&config.url, &auth, &security)?.with_role(Role::Stranger));
     let server = Arc::new(Server {
         index: Index::new(store),
         freshness: freshness::Freshness::new(),
@@ -88,6 +88,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> anyhow::Result<
         clients: clients::Clients::new(limits),
         node: node()?,
         limits,
+        histogram: None.into(),
         damaged: CancellationToken::new(),
     });
 

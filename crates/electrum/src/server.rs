@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::clients::Clients;
 use crate::config::Limits;
 use crate::freshness::Freshness;
-use crate::index::{Index, StoreError};
+use crate::index::{Histogram, Index, StoreError};
 use crate::old_blocks::OldBlocks;
 use crate::subscriptions::Subscriptions;
 
@@ -19,6 +21,8 @@ pub struct Server {
     pub clients: Arc<Clients>,
     pub node: ferro_rpc::client::Client,
     pub limits: Limits,
+    /// The last that was made, and until when it serves.
+    pub histogram: Mutex<Option<(Histogram, Instant)>>,
     /// Cancelled when the index turns out to be damaged.
     pub damaged: CancellationToken,
 }

@@ -23,6 +23,9 @@ pub struct Args {
     /// Its password, best its `stranger_auth`. The variable keeps it out of the process list
     #[arg(long, value_name = "USER:PASSWORD", env = "FERRO_AUTH", hide_env_values = true)]
     auth: Option<String>,
+    /// Or the cookie file in the node's data directory, which may change or be missing while the server runs
+    #[arg(long, value_name = "FILE")]
+    cookie: Option<PathBuf>,
     /// The authority that has signed its certificate [default: the system's]
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
@@ -45,12 +48,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.launcher_pid.map(crate::node::die_with).transpose()?;
+    let absolute = |file: Option<PathBuf>| {
+        file.map(|file| path::absolute(file).map(|file| file.display().to_string())).transpose()
+    };
+    // A cookie takes the place of the password in the file or the variable.
     let flags = [
         ("url", args.url),
-        ("auth", args.auth),
-        ("ca", args.ca.map(path::absolute).transpose()?.map(|ca| ca.display().to_string())),
+        ("auth", args.cookie.as_ref().map(|_| String::new()).or(args.auth)),
+        ("cookie", absolute(args.cookie)?),
+        ("ca", absolute(args.ca)?),
         ("listen", args.listen.map(|address| address.to_string())),
-        ("dir", args.dir.map(path::absolute).transpose()?.map(|dir| dir.display().to_string())),
+        ("dir", absolute(args.dir)?),
     ];
     let flags = flags.into_iter().filter_map(|(key, value)| Some(Override::new(key, value?)));
     let config =

@@ -1,6 +1,10 @@
-"""What the Electrum server tells of a refusal, and how it starts on a damaged index."""
-from connectors_cases import Pay, Wallet, script, served
-from harness import CASES, Tx, case, coin, happens, need, promise, run_cases
+"""The Electrum server's answers, its ways to a node, and how it starts on a damaged index."""
+import socket
+import time
+from contextlib import suppress
+
+from connectors_cases import Electrum, Pay, Wallet, outcome, script, scripthash, served
+from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
 
 CASES.clear()  # those of connectors_cases
 
@@ -33,6 +37,108 @@ def index_with_a_damaged_list_of_tables_is_built_again():
         promise(happens(lambda: server.height() == 1, 20), f"the server does not start: {server.lines[:1]}")
         with Wallet(server) as wallet:
             promise([txid for txid, _ in wallet.history(script(1))] == [payment.txid], "the history is not whole")
+
+
+@case
+def histogram_shows_what_packages_pay():
+    def vbytes_over(wallet, feerate):
+        return sum(vbytes for rate, vbytes in wallet.call("mempool.get_fee_histogram") if rate >= feerate)
+
+    with served() as (builder, relay, server), Wallet(server) as wallet:
+        lone = Tx([coin(1)], 50 * 9_110, pad=9_000)
+        builder.accept(lone)
+        need(happens(lambda: vbytes_over(wallet, 40) == lone.vsize, 10), "control: a lone payment of 50 sat/vB is not in the histogram")
+        for n in range(40):
+            parent = Tx([coin(100 + n)], 0, version=3, anchor=True, pad=9_000)
+            builder.accept(parent, Tx([parent.anchor, coin(200 + n)], 50 * 9_300, version=3))
+        wait(lambda: relay.getmempoolinfo()["size"] == 81, "the packages")
+        total = relay.getmempoolinfo()["bytes"]
+        happens(lambda: vbytes_over(wallet, 40) == total, 3)
+        promise(vbytes_over(wallet, 40) == total, f"{total} vbytes will confirm at 50 sat/vB, and the histogram is {wallet.call('mempool.get_fee_histogram')}")
+
+
+def use_cookie(node):
+    """Takes the password out of a stopped node's settings."""
+    settings = node.dir / "node.toml"
+    settings.write_text(settings.read_text().replace('auth = "user:password"\n', ""))
+
+
+def cookie_server(node):
+    server = Electrum(node.net, node)
+    at = server.command.index("--auth")
+    server.command[at:at + 2] = "--cookie", node.data / ".cookie"
+    return server
+
+
+@case
+def electrum_follows_a_node_that_has_only_a_cookie():
+    with Net(1, 1) as (builder, relay):
+        builder.start().reaches(0)
+        relay.start(addnode=[builder]).reaches(0).stop()
+        use_cookie(relay)
+        relay.again()
+        need(relay.command("rpc", "--wait", "getblockcount").returncode == 0, "control: `ferro rpc` cannot use the cookie")
+        server = cookie_server(relay).start()
+        promise(happens(lambda: server.height() == 0, 5), f"the server cannot be given the cookie's file: {''.join(server.lines[:1]).strip()}")
+        relay.kill()
+        relay.again()
+        builder.mine()
+        promise(happens(lambda: server.height() == 1, 20), "the server did not read the new cookie after the node's restart")
+
+
+@case
+def electrum_agrees_only_on_a_version_that_exists():
+    with served() as (_, _, server), Wallet(server) as first, Wallet(server) as second:
+        need(first.call("server.version", "wallet", ["1.4", "1.7"])[1] in ("1.6", "1.7"), "control: a new client got an old version")
+        agreed = second.call("server.version", "wallet", ["1.4", "1.5"])[1]
+        promise(agreed.startswith("1.4"), f"it agreed on {agreed}, which the protocol skipped")
+
+
+@case
+def electrum_takes_one_for_true():
+    with served() as (_, _, server), Wallet(server) as wallet:
+        txid = wallet.broadcast(Tx([coin(1)], 1_000))
+        need(wallet.call("blockchain.transaction.get", txid, True)["txid"] == txid, "control: `true` did not work")
+        said = outcome(wallet.call, "blockchain.transaction.get", txid, 1)
+        promise(isinstance(said, dict), f"`verbose` of 1 got {said}")
+
+
+@case
+def broadcast_that_waits_for_a_paused_node_stops_no_other_call():
+    """A ping needs no node, and clients drop a server that does not answer one."""
+    with served() as (_, relay, server):
+        def is_answered(has_broadcast):
+            with Wallet(server) as wallet:
+                wallet.call("server.ping")
+                relay.pause()
+                if has_broadcast:
+                    wallet.send(wallet.request("blockchain.transaction.broadcast", Tx([coin(0)], 2_000).hex))
+                    time.sleep(0.2)
+                wallet.send(ping := wallet.request("server.ping"))
+                end, ids = time.monotonic() + 10, []
+                with suppress(TimeoutError):
+                    while ping["id"] not in ids:
+                        ids.append(wallet.reply(max(0.01, end - time.monotonic()))["id"])
+                relay.resume()
+                return ping["id"] in ids
+        need(is_answered(False), "the control's ping was not answered")
+        promise(is_answered(True), "a ping behind the broadcast has no answer after 10 s")
+
+
+@case
+def read_behind_a_waiting_broadcast_shows_it():
+    with served() as (_, relay, server), Wallet(server) as wallet:
+        payment = Pay([coin(0)], 2_000, [script(1)])
+        wallet.call("server.ping")
+        relay.pause()
+        sent = [wallet.request("blockchain.transaction.broadcast", payment.hex), wallet.request("server.ping"),
+                wallet.request("blockchain.scripthash.get_history", scripthash(script(1)))]
+        wallet.send(*sent)
+        need(wallet.reply()["id"] == sent[1]["id"], "the ping did not come first")
+        relay.resume()
+        wallet.socket.shutdown(socket.SHUT_WR)
+        broadcast, history = wallet.reply(), wallet.reply()
+        promise(broadcast.get("result") == payment.txid and payment.txid in str(history), f"the replies are {broadcast} and {history}")
 
 
 if __name__ == "__main__":

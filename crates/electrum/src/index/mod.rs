@@ -5,6 +5,7 @@
 
 mod batch;
 mod chain;
+mod histogram;
 mod history;
 mod key;
 mod merkle;
@@ -20,6 +21,7 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 pub use batch::Batch;
 pub use chain::{Chain, Serial};
+pub use histogram::{Histogram, histogram};
 pub use history::{History, Item, UNLIMITED};
 pub use key::{Salt, ScriptHash, ScriptKey};
 pub use merkle::root as merkle_root;

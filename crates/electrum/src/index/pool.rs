@@ -1,12 +1,13 @@
 //! The index of the node's pool, in memory. The node's own cap bounds it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bitcoin::Txid;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_daemon::rpc::feed::PoolEntry;
+use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 use super::key::{Salt, ScriptKey};
@@ -16,7 +17,7 @@ pub struct Pooled {
     pub txid: Txid,
     pub fee_sat: u64,
     vsize: u32,
-    parents: SmallVec<[Txid; 1]>,
+    pub parents: SmallVec<[Txid; 1]>,
     /// Each of its scripts, once.
     pub scripts: SmallVec<[ScriptKey; 4]>,
     /// Whether it has left, although its scripts may still list it. Changed only under the view's lock.
@@ -33,17 +34,14 @@ impl Pooled {
         Self { txid, fee_sat, vsize, parents: parents.into(), scripts, is_gone: false.into() }
     }
 
-    /// Its feerate, rounded down to two digits.
-    fn band_sat_per_kvb(&self) -> u64 {
-        let feerate = self.fee_sat.saturating_mul(1_000) / u64::from(self.vsize.max(1));
-        feerate - feerate % 10u64.pow(feerate.max(10).ilog10() - 1)
+    pub fn feerate(&self) -> FeeRate {
+        FeeRate::new(self.fee_sat.cast_signed(), self.vsize)
     }
 }
 
 pub struct Pool {
     by_txid: HashMap<Txid, Arc<Pooled>, KeyedHasher>,
     by_script: HashMap<ScriptKey, SmallVec<[Arc<Pooled>; 2]>, KeyedHasher>,
-    vbytes_by_band: BTreeMap<u64, u64>,
 }
 
 impl Pool {
@@ -51,7 +49,6 @@ impl Pool {
         Self {
             by_txid: HashMap::with_hasher(hasher.clone()),
             by_script: HashMap::with_hasher(hasher),
-            vbytes_by_band: BTreeMap::new(),
         }
     }
 
@@ -78,15 +75,12 @@ impl Pool {
         tx.parents.iter().any(|parent| self.contains(parent))
     }
 
-    /// Feerates in sat/vB, the highest first, each with the vbytes that pay from it to the one before.
-    pub fn histogram(&self) -> Vec<(f64, u64)> {
-        let bands = self.vbytes_by_band.iter().rev().filter(|(_, vbytes)| **vbytes > 0);
-        bands.map(|(sat_per_kvb, vbytes)| (*sat_per_kvb as f64 / 1e3, *vbytes)).collect()
+    pub fn all(&self) -> Vec<Arc<Pooled>> {
+        self.by_txid.values().cloned().collect()
     }
 
     /// Adds a transaction that it lacks.
     pub fn add(&mut self, tx: Arc<Pooled>) {
-        *self.vbytes_by_band.entry(tx.band_sat_per_kvb()).or_default() += u64::from(tx.vsize);
         for script in &tx.scripts {
             self.by_script.entry(*script).or_default().push(tx.clone());
         }
@@ -97,7 +91,6 @@ impl Pool {
     /// work, so each of its scripts must be given to [`sweep`](Self::sweep) afterwards.
     pub fn remove(&mut self, txid: &Txid) -> Option<Arc<Pooled>> {
         let tx = self.by_txid.remove(txid)?;
-        *self.vbytes_by_band.entry(tx.band_sat_per_kvb()).or_default() -= u64::from(tx.vsize);
         tx.is_gone.store(true, Relaxed);
         Some(tx)
     }

@@ -154,7 +154,7 @@ fn data_of(error: &RpcError) -> Map<String, Value> {
 impl Submission {
     fn new(call: &Call) -> Result<Self, RpcError> {
         let (method, name, is_verbose) = match call.method.ends_with("_package") {
-            true => ("submitpackage", "raw_txs", call.optional(1, "verbose")?.unwrap_or(false)),
+            true => ("submitpackage", "raw_txs", call.flag(1, "verbose")?),
             false => ("sendrawtransaction", "raw_tx", false),
         };
         let (tx, ancestors, is_accepted, is_in_doubt, outcome) = Default::default();

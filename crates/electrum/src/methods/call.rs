@@ -60,6 +60,21 @@ impl Call {
         )
     }
 
+    /// Whether its answer must include what its connection has broadcast before.
+    pub fn shows_broadcasts(&self) -> bool {
+        ["blockchain.scripthash.", "blockchain.transaction.", "mempool.get_fee_histogram"]
+            .iter()
+            .any(|start| self.method.starts_with(start))
+    }
+
+    /// An argument that is false by default. Clients of other servers send 0 and 1 too.
+    pub fn flag(&self, position: usize, name: &str) -> Result<bool, RpcError> {
+        match self.optional(position, name) {
+            Ok(Some(number @ 0..=1_u8)) => Ok(number == 1),
+            _ => Ok(self.optional(position, name)?.unwrap_or(false)),
+        }
+    }
+
     pub fn required<T: DeserializeOwned>(
         &self,
         position: usize,

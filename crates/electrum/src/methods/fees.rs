@@ -1,14 +1,21 @@
 //! What it costs to get in. The node's amounts are passed on as text, and never through a float.
 
+use std::time::Duration;
+
 use ferro_rpc::error::RpcError;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tokio::time::Instant;
 
 use super::call::{Call, Outcome, json};
+use crate::index;
+use crate::lanes::Lane;
 use crate::session::Caller;
 
 /// The furthest target that a node takes.
 const MAX_TARGET_BLOCKS: u32 = 1_008;
+/// A histogram serves this long for each pooled transaction, so that no crowd of clients can spend a core on it.
+const HISTOGRAM_TIME: Duration = Duration::from_micros(5);
 
 #[derive(Serialize, Deserialize)]
 pub struct Floors {
@@ -32,5 +39,14 @@ pub async fn estimate(caller: &Caller, call: &Call) -> Outcome {
 }
 
 pub async fn histogram(caller: &Caller) -> Outcome {
-    json(caller.read(1, |index, _| Ok(index.view().pool.histogram())).await?)
+    caller.fresh_tip().await?;
+    let mut kept = caller.server.histogram.lock().await;
+    if kept.as_ref().is_none_or(|(_, until)| *until < Instant::now()) {
+        let make = |index: &index::Index| {
+            let txs = index.view().pool.all();
+            (index::histogram(&txs), Instant::now() + HISTOGRAM_TIME * txs.len() as u32)
+        };
+        *kept = Some(caller.in_lane(Lane::Histogram, make).await);
+    }
+    json(kept.as_ref().map(|(histogram, _)| histogram))
 }

@@ -8,7 +8,8 @@ use super::call::{Call, Outcome, json};
 use crate::session::Session;
 
 pub const SOFTWARE: &str = concat!("ferro ", env!("CARGO_PKG_VERSION"));
-const VERSIONS: [&[u32]; 6] = [&[1, 4], &[1, 4, 1], &[1, 4, 2], &[1, 4, 3], &[1, 5], &[1, 6]];
+/// The protocol skipped 1.5.
+const VERSIONS: [&[u32]; 5] = [&[1, 4], &[1, 4, 1], &[1, 4, 2], &[1, 4, 3], &[1, 6]];
 
 #[derive(Deserialize)]
 #[serde(untagged, expecting = "a version, or the least and the greatest")]

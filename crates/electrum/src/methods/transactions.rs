@@ -14,7 +14,7 @@ use crate::session::Caller;
 
 pub async fn get(caller: &Caller, call: &Call) -> Result<Part, RpcError> {
     let txid: Txid = call.required(0, "tx_hash")?;
-    let is_verbose = call.optional(1, "verbose")?.unwrap_or(false);
+    let is_verbose = call.flag(1, "verbose")?;
     if txid == *GENESIS_TXID && !is_verbose {
         return Ok(genesis::stand_in(caller).await);
     }
@@ -41,7 +41,7 @@ pub async fn merkle(caller: &Caller, call: &Call) -> Outcome {
 
 pub async fn id_from_pos(caller: &Caller, call: &Call) -> Outcome {
     let (height, position) = (call.required(0, "height")?, call.required(1, "tx_pos")?);
-    let wants_branch = call.optional(2, "merkle")?.unwrap_or(false);
+    let wants_branch = call.flag(2, "merkle")?;
     let read = move |index: &Index, _| {
         let serial = index.serial_at(height)?;
         if position >= index.store.tx_count(serial)? {

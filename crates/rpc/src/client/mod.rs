@@ -7,8 +7,10 @@ mod events;
 
 use std::collections::VecDeque;
 use std::error::Error;
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::net::IpAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use backon::{ConstantBuilder, Retryable};
@@ -29,7 +31,7 @@ use tokio_rustls::rustls;
 
 pub use self::error::{CallError, RpcError};
 pub use self::events::Events;
-use crate::auth::{ROLE_HEADER, Role};
+use crate::auth::{Auth, ROLE_HEADER, Role};
 use crate::route::{COMMITTED_HEADER, ROUTE_HEADER, Route};
 use crate::text::Budget;
 use crate::tls::{self, Trust};
@@ -41,6 +43,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_TRIES: usize = 8;
 /// So many tries, this far apart, outlast the time that a server takes to notice a renewal.
 const RENEWAL_PAUSE: Duration = Duration::from_millis(250);
+/// Stops a wrong path from being read whole.
+const MAX_COOKIE_BYTES: u64 = 1_024;
 
 /// To whom a client may give its password.
 #[derive(Clone, Debug, Default)]
@@ -59,10 +63,34 @@ pub struct Client {
     connector: Connector,
     http: legacy::Client<Connector, Full<Bytes>>,
     url: Uri,
-    authorization: HeaderValue,
+    login: Login,
     role: Option<Role>,
     timeout: Duration,
     budget: Option<Budget>,
+}
+
+#[derive(Clone, Debug)]
+enum Login {
+    Header(HeaderValue),
+    /// Read for each request, because the node draws a new one at each start.
+    Cookie(PathBuf),
+}
+
+impl Login {
+    fn header(&self) -> Result<HeaderValue, CallError> {
+        match self {
+            Self::Header(header) => Ok(header.clone()),
+            Self::Cookie(path) => File::open(path)
+                .and_then(|file| io::read_to_string(file.take(MAX_COOKIE_BYTES)))
+                .map(|cookie| basic_header(cookie.trim()))
+                .map_err(|why| CallError::NotConnected(format!("cannot read its cookie: {why}"))),
+        }
+    }
+}
+
+fn basic_header(auth: &str) -> HeaderValue {
+    HeaderValue::try_from(format!("Basic {}", BASE64.encode(auth)))
+        .expect("base64 is a valid header value")
 }
 
 impl Client {
@@ -73,8 +101,15 @@ impl Client {
 
     /// The same with any other. It does not connect yet.
     pub fn secured(url: &str, auth: &str, security: &Security) -> Result<Self, CallError> {
-        let authorization = HeaderValue::try_from(format!("Basic {}", BASE64.encode(auth)))
-            .expect("base64 is a valid header value");
+        Self::with_auth(url, &Auth::Password(auth.to_owned()), security)
+    }
+
+    /// The same with a password or a cookie file. While that file is missing, the node counts as down.
+    pub fn with_auth(url: &str, auth: &Auth, security: &Security) -> Result<Self, CallError> {
+        let login = match auth {
+            Auth::Password(auth) => Login::Header(basic_header(auth)),
+            Auth::Cookie(path) => Login::Cookie(path.clone()),
+        };
         let url = parse_url(url, security.allow_cleartext)?;
         let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
@@ -84,7 +119,7 @@ impl Client {
             http: empty_pool(&connector),
             connector,
             url,
-            authorization,
+            login,
             role: None,
             timeout: DEFAULT_TIMEOUT,
             budget: None,
@@ -203,7 +238,7 @@ impl Client {
             request = request.header(ROLE_HEADER, HeaderValue::from_static(role.into()));
         }
         let request = request
-            .header(AUTHORIZATION, self.authorization.clone())
+            .header(AUTHORIZATION, self.login.header()?)
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .body(Full::from(body))
             .expect("every part of the request was parsed before");

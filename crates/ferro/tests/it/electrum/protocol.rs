@@ -93,7 +93,7 @@ fn a_parent_and_its_child_sent_singly_through_a_gateway_are_one_rescue() {
     ]);
     assert_eq!(wallet.history(&Script::anchor()), pooled, "a sender sees its own broadcast");
     assert_eq!(wallet.call("blockchain.transaction.get", json!([id(&child)])), hex(&child));
-    let histogram = json!([[33.0, child.vsize()], [0.0, parent.vsize()]]);
+    let histogram = json!([[16.0, parent.vsize() + child.vsize()]]);
     assert_eq!(wallet.call("mempool.get_fee_histogram", json!([])), histogram);
     assert_eq!(gateway.status(&child)["txids"], ids([&parent, &child]));
     until("the receipt", || gateway.status(&child)["builders"]["holding"] == 1);

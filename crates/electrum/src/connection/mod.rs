@@ -1,21 +1,25 @@
 //! One client's connection: a line of JSON-RPC in, a line out.
 //!
-//! Three loops share it. One reads lines, and sends broadcasts on at once. One answers all other requests
-//! in order, and sends notifications between them. One writes. So a broadcast never waits for an earlier
-//! read, which other clients can slow down, and a client that sends a long batch before it reads is not stuck.
+//! Four loops share it. One reads lines. One sends [`broadcasts`] on. One answers all other requests in order, and
+//! sends notifications between them. One writes. So a broadcast never waits for an earlier read, which other clients
+//! can slow down, a ping does not wait for a paused node, and a client that sends a long batch before it reads is
+//! not stuck.
+
+mod broadcasts;
+mod queue;
 
 use std::io::{self, Write};
-use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::text::Budget;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::timeout;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout};
 
-use crate::clients::{Charge, Client};
+use self::broadcasts::{Broadcasts, Place, Progress};
+use self::queue::{Queue, Queued};
 use crate::lanes::Lane;
 use crate::methods::{self, Call, Outcome};
 use crate::notifications::SCRIPTS_AT_ONCE;
@@ -40,7 +44,7 @@ const READ_BYTES: usize = 4 << 10;
 const OVERHEAD_BYTES: usize = 256;
 
 /// The calls of one line, and the reply that they have so far.
-struct Request {
+pub struct Request {
     calls: Vec<Step>,
     replies: Replies,
     /// The long results, each with its place in that reply.
@@ -49,51 +53,9 @@ struct Request {
 
 enum Step {
     Due(Call),
+    /// A broadcast that is under way.
+    Sent(oneshot::Receiver<Outcome>),
     Done(Outcome),
-}
-
-/// A queue that is bounded in bytes, which count against its client.
-struct Queue<T> {
-    sender: mpsc::UnboundedSender<Queued<T>>,
-    room: Arc<Semaphore>,
-    client: Arc<Client>,
-}
-
-struct Queued<T> {
-    item: T,
-    _room: (OwnedSemaphorePermit, Charge),
-}
-
-impl<T> Queue<T> {
-    fn new(client: &Arc<Client>) -> (Self, mpsc::UnboundedReceiver<Queued<T>>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (
-            Self { sender, room: Arc::new(Semaphore::new(QUEUE_BYTES)), client: client.clone() },
-            receiver,
-        )
-    }
-
-    async fn push(&self, item: T, bytes: usize) {
-        self.push_weighing(item, [bytes; 2]).await;
-    }
-
-    async fn push_weighing(&self, item: T, [held_bytes, weight_bytes]: [usize; 2]) {
-        let (charge, room) = (self.client.charge(held_bytes), self.room.clone());
-        let room = room.acquire_many_owned(weight_bytes.min(QUEUE_BYTES) as u32).await;
-        _ = self.sender.send(Queued { item, _room: (room.expect("it never closes"), charge) });
-    }
-}
-
-impl Queue<Vec<Part>> {
-    async fn send(&self, mut parts: Vec<Part>) {
-        parts.retain(|part| part.weight_bytes() > 0);
-        if !parts.is_empty() {
-            let sum =
-                |size: fn(&Part) -> usize| parts.iter().map(|it| size(it) + OVERHEAD_BYTES).sum();
-            let bytes = [sum(Part::held_bytes), sum(Part::weight_bytes)];
-            self.push_weighing(parts, bytes).await;
-        }
-    }
 }
 
 /// Returns once the client has stopped sending and has had all its replies, or the connection has failed.
@@ -101,14 +63,17 @@ pub async fn serve(caller: &Caller, stream: impl AsyncRead + AsyncWrite) -> io::
     let (input, output) = tokio::io::split(stream);
     let ((requests, waiting), (out, unsent)) =
         (Queue::new(&caller.client), Queue::new(&caller.client));
+    let ((to_send, to_node), (done, progress)) = (Queue::new(&caller.client), watch::channel(0));
     let work = async move {
         let read = async {
-            read_requests(caller, input, requests, &out).await?;
+            let send_on = broadcasts::send_on(caller, to_node, done, &out);
+            // What has been read whole is carried out even if the connection then fails.
+            tokio::join!(read_requests(caller, input, requests, to_send), send_on).0?;
             std::future::pending().await
         };
         tokio::select! {
             biased;
-            () = answer_requests(caller, waiting, &out) => Ok(()),
+            () = answer_requests(caller, waiting, Progress(progress), &out) => Ok(()),
             failure = read => failure,
         }
     };
@@ -118,20 +83,12 @@ pub async fn serve(caller: &Caller, stream: impl AsyncRead + AsyncWrite) -> io::
 async fn read_requests(
     caller: &Caller,
     input: impl AsyncRead + Unpin,
-    requests: Queue<Request>,
-    out: &Queue<Vec<Part>>,
+    requests: Queue<(Request, Place)>,
+    to_send: Queue<Broadcasts>,
 ) -> io::Result<()> {
     let mut input = BufReader::with_capacity(READ_BYTES, input);
-    let mut gathered = Vec::new();
+    let mut behind = 0;
     loop {
-        // The broadcasts of lines that have come together go to the node together.
-        let has_broadcast = gathered
-            .last_mut()
-            .is_some_and(|(last, ..): &mut Gathered| last.broadcasts().next().is_some());
-        if !has_broadcast || !input.buffer().contains(&b'\n') {
-            let is_last = input.buffer().is_empty();
-            pass_on(caller, std::mem::take(&mut gathered), is_last, &requests, out).await;
-        }
         let (mut line, mut charge) = (Vec::new(), caller.client.charge(0));
         while !line.ends_with(b"\n") {
             if (&mut input).take(READ_BYTES as u64).read_until(b'\n', &mut line).await? == 0 {
@@ -140,7 +97,9 @@ async fn read_requests(
             charge.set(line.capacity());
             if line.len() > MAX_LINE_BYTES {
                 let refusal = refused(format!("A line holds at most {MAX_LINE_BYTES} bytes"));
-                requests.push(refusal, OVERHEAD_BYTES).await;
+                requests
+                    .push((refusal, Place { behind, arrived: Instant::now() }), OVERHEAD_BYTES)
+                    .await;
                 drop((line, charge));
                 // A client that is cut off while it sends may never read why.
                 _ = timeout(LINGER, tokio::io::copy(&mut input, &mut tokio::io::sink())).await;
@@ -152,52 +111,28 @@ async fn read_requests(
             continue;
         }
         caller.client.note_request();
-        let (bytes, request) = match line.len() {
+        let (bytes, mut request) = match line.len() {
             ..=SHORT_LINE_BYTES => (line.len(), decode(&line)),
             bytes => (bytes, caller.in_lane(Lane::Decode, move |_| decode(&line)).await),
         };
         let arguments = request.calls.iter().filter_map(Step::call).map(Call::overhead_bytes);
         let bytes = bytes + (4 + request.calls.len()) * OVERHEAD_BYTES + arguments.sum::<usize>();
-        charge.set(bytes);
-        gathered.push((request, bytes, charge));
-    }
-}
-
-/// A request, and its bytes.
-type Gathered = (Request, usize, Charge);
-
-/// Carries out the broadcasts among `gathered`, and queues the requests that have other calls too.
-async fn pass_on(
-    caller: &Caller,
-    mut gathered: Vec<Gathered>,
-    is_last: bool,
-    requests: &Queue<Request>,
-    out: &Queue<Vec<Part>>,
-) {
-    let overtakes =
-        |(request, ..): &mut Gathered| request.broadcasts().count() == request.calls.len();
-    let overtaking = Vec::from_iter(gathered.iter_mut().map(overtakes));
-    let steps = Vec::from_iter(gathered.iter_mut().flat_map(|(request, ..)| request.broadcasts()));
-    let before = *caller.last_broadcast.lock();
-    let outcomes =
-        methods::broadcast(caller, steps.iter().filter_map(|step| step.call()).collect()).await;
-    steps.into_iter().zip(outcomes).for_each(|(step, outcome)| *step = Step::Done(outcome));
-    if is_last && *caller.last_broadcast.lock() != before {
-        methods::await_index(caller).await;
-    }
-    for ((mut request, bytes, charge), overtakes) in gathered.into_iter().zip(overtaking) {
         drop(charge);
-        if overtakes {
-            for step in std::mem::take(&mut request.calls) {
-                if let Step::Done(outcome) = step {
-                    request.answer(outcome.map(Part::from));
-                }
-            }
-            out.send(request.finish()).await;
-        } else {
-            requests.push(request, bytes).await;
+        let overtakes = request.calls.iter().all(Step::is_broadcast);
+        let broadcasts = Broadcasts::take(&mut request, bytes);
+        let mut request = Some(request);
+        if let Some(mut broadcasts) = broadcasts {
+            broadcasts.request = request.take_if(|_| overtakes);
+            behind += 1;
+            to_send.push(broadcasts, bytes).await;
         }
-        caller.client.give_way(Lane::Next).await;
+        if let Some(request) = request {
+            requests.push((request, Place { behind, arrived: Instant::now() }), bytes).await;
+        }
+        // Broadcasts that have come together are all queued before the first is sent.
+        if !overtakes || !input.buffer().contains(&b'\n') {
+            caller.client.give_way(Lane::Next).await;
+        }
     }
 }
 
@@ -226,13 +161,13 @@ impl Step {
     fn call(&self) -> Option<&Call> {
         if let Self::Due(call) = self { Some(call) } else { None }
     }
+
+    fn is_broadcast(&self) -> bool {
+        self.call().is_some_and(Call::is_broadcast)
+    }
 }
 
 impl Request {
-    fn broadcasts(&mut self) -> impl Iterator<Item = &mut Step> {
-        self.calls.iter_mut().filter(|step| step.call().is_some_and(Call::is_broadcast))
-    }
-
     fn answer(&mut self, outcome: Result<Part, RpcError>) {
         self.replies.push(|json| match outcome? {
             Part::Text(text) if text.len() <= SHORT_RESULT_BYTES => {
@@ -258,7 +193,8 @@ impl Request {
 
 async fn answer_requests(
     caller: &Caller,
-    mut waiting: mpsc::UnboundedReceiver<Queued<Request>>,
+    mut waiting: mpsc::UnboundedReceiver<Queued<(Request, Place)>>,
+    mut progress: Progress,
     out: &Queue<Vec<Part>>,
 ) {
     let mut session = Session::new(caller);
@@ -266,8 +202,8 @@ async fn answer_requests(
     while !session.is_ending {
         let text = tokio::select! {
             request = waiting.recv() => match request {
-                Some(Queued { item, _room }) => Box::pin(answer(&mut session, item)).await,
-                None => return,
+                Some(Queued { item, _room }) => Box::pin(answer(&mut session, item, &mut progress)).await,
+                None => return progress.end().await,
             },
             () = inbox.bell.notified() => {
                 let changes = inbox.take(last_script, SCRIPTS_AT_ONCE);
@@ -280,15 +216,23 @@ async fn answer_requests(
     }
 }
 
-async fn answer(session: &mut Session<'_>, mut request: Request) -> Vec<Part> {
+async fn answer(
+    session: &mut Session<'_>,
+    (mut request, place): (Request, Place),
+    progress: &mut Progress,
+) -> Vec<Part> {
     let (mut bytes, mut held_bytes, mut charge) = (0, 0, session.caller.client.charge(0));
     for (count, call) in (1..).zip(std::mem::take(&mut request.calls)) {
         let outcome = match call {
             Step::Done(outcome) => outcome.map(Part::from),
+            Step::Sent(outcome) => broadcasts::outcome_of(outcome).await,
             _ if bytes > QUEUE_BYTES => {
                 Err(Code::Misc.because("Not run: the batch's reply is already too large"))
             }
-            Step::Due(call) => methods::answer(session, &call).await,
+            Step::Due(call) => {
+                progress.admit(&call, place).await;
+                methods::answer(session, &call).await
+            }
         };
         bytes += outcome.as_ref().map_or(OVERHEAD_BYTES, Part::weight_bytes);
         held_bytes += outcome.as_ref().map_or(OVERHEAD_BYTES, Part::held_bytes);
