@@ -11,7 +11,12 @@ use crate::{Output, Script, Tx};
 /// One coin, in sat.
 pub const COIN_SAT: u64 = 100_000_000;
 
-/// The txid whose 2³² outputs are the genesis coins. No transaction has it.
+/// How many genesis coins a network has, unless it limits them.
+pub const ALL_GENESIS_COINS: u64 = 1 << 32;
+/// As many as one transaction can show to a wallet, in the 4 MB to which decoders limit it.
+pub const SHOWN_GENESIS_COINS: u32 = 128_000;
+
+/// The txid whose outputs are the genesis coins. No transaction has it.
 pub static GENESIS_TXID: LazyLock<Txid> =
     LazyLock::new(|| Txid::from_byte_array(sha256(&[b"ferrocoin genesis"])));
 

@@ -38,7 +38,9 @@ pub use block::{
     MAX_BLOCK_TXS, Outline, PAGE_TXS, SignedHeader, coinbase_value_sat, subsidy_sat,
     witness_commitment_script,
 };
-pub use coin::{COIN_SAT, Coin, GENESIS_TXID, genesis_outpoint};
+pub use coin::{
+    ALL_GENESIS_COINS, COIN_SAT, Coin, GENESIS_TXID, SHOWN_GENESIS_COINS, genesis_outpoint,
+};
 pub use fields::{DecodeError, Fields};
 pub use generations::Generations;
 pub use memory_store::{BlockLibrary, MemoryStore};

@@ -12,10 +12,10 @@ pub enum StartError {
     /// The data directory is taken, or cannot be made.
     #[error(transparent)]
     DataDir(#[from] LockError),
-    /// The data directory was used with other builders, or another size of block.
+    /// The data directory was used with other builders, or other rules for blocks.
     #[error(
-        "{0} belongs to another network: its builders or its `block_vbytes` are not those of the \
-         network file. Restore that file, or choose another `datadir`. If it was the first start after an \
+        "{0} belongs to another network: its builders, `block_vbytes` or `genesis_coins` are not those of \
+         the network file. Restore that file, or choose another `datadir`. If it was the first start after an \
          upgrade that had the wrong one, delete the file `network` in that directory"
     )]
     OtherNetwork(PathBuf),

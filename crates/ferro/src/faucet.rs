@@ -9,7 +9,7 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::hex::DisplayHex;
 use bitcoin::{Address, Amount, Denomination, Network, OutPoint};
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{COIN_SAT, Script, Tx};
+use ferro_chain::{COIN_SAT, SHOWN_GENESIS_COINS, Script, Tx};
 use ferro_rpc::client::Client;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -19,8 +19,9 @@ use crate::target::Target;
 /// Far above the coins that scripts pick by hand and that loads count up through, and below the
 /// attackers'.
 const COINS: Range<u32> = 0x7000_0000..0x8000_0000;
+/// For a network that lacks those. Loads stay below them there.
+const EARLY_COINS: Range<u32> = SHOWN_GENESIS_COINS / 4 * 3..SHOWN_GENESIS_COINS;
 const MAX_AMOUNT: Amount = Amount::from_int_btc(100);
-const NO_FEE_CAP: u32 = 0;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -67,16 +68,17 @@ async fn pay(node: &Client, script: Script, amount_sat: u64) -> anyhow::Result<T
     let payment = priced(TxBuilder::new([Utxo::of(&parent, 0)]).pay(amount_sat, script).ecdsa())?;
     for tx in [&parent, &payment] {
         let hex = tx.bytes().to_lower_hex_string();
-        node.call::<IgnoredAny>("sendrawtransaction", (hex, NO_FEE_CAP)).await?;
+        node.call::<IgnoredAny>("sendrawtransaction", (hex,)).await?;
     }
     Ok(payment)
 }
 
 /// Draws at random, so that any number of people can use the faucet at once.
 async fn unspent_coin(node: &Client, taken: &[Utxo]) -> anyhow::Result<Utxo> {
-    for _ in 0..100 {
+    for tries in 0..100 {
+        let Range { start, end } = if tries < 2 { COINS } else { EARLY_COINS };
         let draw = RandomState::new().hash_one(()) as u32;
-        let coin = Utxo::genesis(COINS.start + draw % (COINS.end - COINS.start));
+        let coin = Utxo::genesis(start + draw % (end - start));
         let OutPoint { txid, vout } = coin.outpoint;
         let unspent: Option<IgnoredAny> = node.call("gettxout", (txid, vout)).await?;
         if unspent.is_some() && !taken.contains(&coin) {

@@ -21,7 +21,8 @@ pub enum Args {
         /// Where the keys, settings, logs and data go. A network that is there already continues
         #[arg(long)]
         dir: PathBuf,
-        /// Also start an Electrum server in front of the group or the last node, and write DIR/electrum.json
+        /// Also start an Electrum server in front of the group or the last node, and write DIR/electrum.json.
+        /// A new network then has only the 128,000 genesis coins that the server can show to wallets
         #[arg(long)]
         electrum: bool,
         #[command(flatten)]

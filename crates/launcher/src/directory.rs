@@ -71,9 +71,8 @@ impl Directory {
         placements: &[Placement],
     ) -> Result<Vec<String>, NetworkError> {
         options.check()?;
-        self.check_continues(options)?;
+        let mut network = self.continued(options)?;
         let options = &self.with_group(options, placements)?;
-        let mut network = options.network_file();
         let mut names = Vec::new();
         for (index, placement) in placements.iter().enumerate() {
             let is_builder = index < options.builders;
@@ -255,13 +254,14 @@ impl Directory {
         self.path.join("network.toml")
     }
 
-    /// A chain on disk is only valid with the builders and the block size that it was made with.
-    fn check_continues(&self, options: &Options) -> Result<(), NetworkError> {
-        let Ok(old) = self.network_file() else { return Ok(()) };
+    /// The network file, without its nodes. A chain on disk is only valid with the builders, the block size and
+    /// the genesis coins that it was made with.
+    fn continued(&self, options: &Options) -> Result<NetworkFile, NetworkError> {
+        let old = self.network_file().ok().filter(|_| self.log_path("builder-0").exists());
+        let Some(old) = old else { return Ok(options.network_file()) };
         let (builders, vbytes) = (old.builders.len(), old.block_vbytes);
-        let has_run = self.log_path("builder-0").exists();
-        if !has_run || (builders, vbytes) == (options.builders, options.block_vbytes) {
-            return Ok(());
+        if (builders, vbytes) == (options.builders, options.block_vbytes) {
+            return Ok(NetworkFile { genesis_coins: old.genesis_coins, ..options.network_file() });
         }
         Err(NetworkError::Options(format!(
             "{} holds a network with --builders {builders} --block-vbytes {vbytes}: \

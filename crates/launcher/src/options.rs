@@ -2,6 +2,7 @@
 
 use clap::ArgAction;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use ferro_chain::SHOWN_GENESIS_COINS;
 use ferro_daemon::config::{NetworkFile, Override};
 use ferro_relay::peers;
 use ferro_rpc::info::GROUP_SIZES;
@@ -82,7 +83,14 @@ impl Options {
     /// What these options put into the network file.
     pub(super) fn network_file(&self) -> NetworkFile {
         let Self { block_vbytes, block_interval_s, latency, .. } = *self;
-        NetworkFile { block_vbytes, block_interval_s, latency, ..NetworkFile::default() }
+        let genesis_coins = self.electrum.then_some(SHOWN_GENESIS_COINS);
+        NetworkFile {
+            block_vbytes,
+            block_interval_s,
+            genesis_coins,
+            latency,
+            ..NetworkFile::default()
+        }
     }
 
     /// What these options put into the file of a builder or a relay.

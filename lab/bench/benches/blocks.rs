@@ -60,7 +60,12 @@ struct Stages(BTreeMap<String, (Duration, Duration)>);
 fn main() {
     let args = Args::parse();
     let builders = [BuilderKey::public_key(&SECRET)].into();
-    let params = ChainParams { builders, block_vbytes: args.block_vbytes, block_interval_s: 60 };
+    let params = ChainParams {
+        builders,
+        block_vbytes: args.block_vbytes,
+        block_interval_s: 60,
+        ..ChainParams::default()
+    };
     let key = BuilderKey::new(&SECRET, &params).expect("it is listed");
     let dir = tempfile::tempdir().expect("a scratch directory");
     let disk = DiskChainStore::open(dir.path()).expect("an empty store");

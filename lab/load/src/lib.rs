@@ -33,7 +33,7 @@ use ferro_chain::{BlockHash, Txid};
 use ferro_launcher::{Directory, NetworkError, NodeEntry, Process};
 use ferro_measure::{Event, Report, Seconds, Setup};
 use ferro_rpc::client::{CallError, Client};
-use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
+use ferro_workload::{Profile, Terrain, Workload};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -114,9 +114,9 @@ pub enum LoadError {
     /// Not one builder answered at the start.
     #[error("no builder answers: {0}")]
     Unreachable(CallError),
-    /// The run would reach into the attackers' coins.
-    #[error("there are not enough genesis coins left below 2^31 for this run")]
-    OutOfCoins,
+    /// The run would reach into coins that are others', or that the network lacks.
+    #[error("there are not enough genesis coins left below {0} for this run")]
+    OutOfCoins(u32),
     /// An attacker's process could not be started.
     #[error("cannot start an attacker: {0}")]
     Attacker(io::Error),
@@ -180,12 +180,13 @@ async fn begin(
     let nodes = entries.iter().map(Node::new).collect::<Result<Vec<_>, _>>()?;
     let tip = starting_tip(&nodes[..builders]).await?;
 
+    let coins = survey::coins(directory)?;
     let reserve =
-        || directory.reserve_coins("next-load-coin", survey::FIRST_COIN, profile.genesis_coins());
+        || directory.reserve_coins("next-load-coin", coins.start, profile.genesis_coins());
     let first_coin = options.first_coin.map_or_else(reserve, Ok)?;
     let end_coin = first_coin.checked_add(profile.genesis_coins());
     let end_coin =
-        end_coin.filter(|end| *end <= FIRST_ATTACKER_COIN).ok_or(LoadError::OutOfCoins)?;
+        end_coin.filter(|end| *end <= coins.end).ok_or(LoadError::OutOfCoins(coins.end))?;
     let workload = Workload::new(profile, &terrain, first_coin..end_coin, *seed)
         .with_ecdsa(options.signs_with_ecdsa);
 

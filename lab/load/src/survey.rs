@@ -1,15 +1,26 @@
 //! What a run must find out about the network before it starts.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use ferro_chain::SHOWN_GENESIS_COINS;
 use ferro_launcher::{Directory, NodeEntry};
-use ferro_workload::Terrain;
+use ferro_workload::{FIRST_ATTACKER_COIN, Terrain};
 
 use super::LoadError;
 use super::monitor::PoolInfo;
 
 /// Coins below this are left for people and their scripts.
 pub const FIRST_COIN: u32 = 1 << 20;
+
+/// The genesis coins that loads count up through. A network with few of them leaves its last quarter to the faucet.
+pub(super) fn coins(directory: &Directory) -> Result<Range<u32>, LoadError> {
+    Ok(match directory.network_file()?.genesis_coins {
+        Some(coins) if coins > FIRST_COIN => FIRST_COIN..coins.min(FIRST_ATTACKER_COIN),
+        Some(_) => SHOWN_GENESIS_COINS / 8..SHOWN_GENESIS_COINS / 4 * 3,
+        None => FIRST_COIN..FIRST_ATTACKER_COIN,
+    })
+}
 
 /// Reads the settings that a workload needs. Wallets use the relays, if there are any.
 pub(super) async fn terrain(

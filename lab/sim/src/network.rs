@@ -91,6 +91,7 @@ impl Network {
                 builders: ids.iter().map(|id| id.0).collect(),
                 block_vbytes: plan.block_vbytes(),
                 block_interval_s: plan.block_interval_s(),
+                ..ChainParams::default()
             },
             shared: Arc::new(peers::Network { id: plan.seed, builders: ids, published }),
             world: World::new(contacts, plan.costs.clone()),

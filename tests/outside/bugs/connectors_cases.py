@@ -16,6 +16,7 @@ import struct
 import subprocess
 import threading
 import time
+import tomllib
 from contextlib import contextmanager, suppress
 
 from harness import FERRO, Net, Node, case, free_port, happens, need, promise, run_cases, spawn, wait
@@ -200,9 +201,9 @@ SMALL_POOL = "[pool]\nmax_vbytes = 1000000\n"
 
 
 @contextmanager
-def served(settings=""):
+def served(settings="", **rules):
     """A builder, a relay, and a server in front of the relay."""
-    net = Net(1, 1)
+    net = Net(1, 1, **rules)
     with net as (builder, relay):
         builder.start().reaches(0)
         relay.start(addnode=[builder], settings=settings).reaches(0)
@@ -581,7 +582,8 @@ def a_subscriber_is_told_the_newest_tip_last():
 @case
 def a_payment_from_a_genesis_coin_leaves_a_wallet_able_to_sync():
     """BDK fetches the parent of each input in its histories, and gives up the whole sync if one fails."""
-    with served() as (builder, relay, server), Wallet(server) as wallet:
+    sample = tomllib.loads((ROOT / "docs/network.toml").read_text())
+    with served(genesis_coins=sample["genesis_coins"]) as (builder, relay, server), Wallet(server) as wallet:
         def sync():
             shown = [wallet.call("blockchain.transaction.get", txid, True) for txid, _ in wallet.history(script(1))]
             return [(wallet.call("blockchain.transaction.get", spent["txid"]), spent["vout"]) for tx in shown for spent in tx["vin"]]
@@ -597,7 +599,11 @@ def a_payment_from_a_genesis_coin_leaves_a_wallet_able_to_sync():
         server.reaches(1)
         need(sync() == [(hop.hex, 0)], "the control did not sync")
         need(is_found(1), "the parent of an early genesis coin lacks it")
-        promise(is_found(2 ** 32 - 1), "after a stranger's 600 sat from the last genesis coin, no sync finds that coin in its parent")
+        promise(is_found(sample["genesis_coins"] - 1), "after a stranger's 600 sat from the last genesis coin, no sync finds that coin in its parent")
+        for index in sample["genesis_coins"], 2 ** 32 - 1:
+            payment = Pay([coin(index)], 500, [P2WPKH], extra=[(600, script(1))])
+            said = [outcome(wallet.broadcast, payment), outcome(builder.sendrawtransaction, payment.hex), outcome(builder.block, payment)]
+            promise(all("missingorspent" in str(it) for it in said), f"coin {index}, which no sync finds, can be spent: {said}")
 
 
 def output_count(raw):

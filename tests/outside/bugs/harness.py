@@ -123,6 +123,7 @@ class Node:
 
         ports = {it.id: it.port for it in (self.net.builders if published is None else published)}
         network = f"block_vbytes = {self.net.block_vbytes}\nblock_interval_s = {self.net.interval}\n"
+        network += f"genesis_coins = {self.net.genesis_coins}\n" if self.net.genesis_coins else ""
         for it in self.net.builders:
             network += f'[[builders]]\nid = "{it.id}"\n' + (f'address = "127.0.0.1:{ports[it.id]}"\n' if it.id in ports else "")
         (self.dir / "network.toml").write_text(network)
@@ -266,8 +267,8 @@ class Node:
 
 
 class Net:
-    def __init__(self, builders=1, relays=0, interval=0, block_vbytes=BLOCK_VBYTES):
-        self.block_vbytes = block_vbytes
+    def __init__(self, builders=1, relays=0, interval=0, block_vbytes=BLOCK_VBYTES, genesis_coins=None):
+        self.block_vbytes, self.genesis_coins = block_vbytes, genesis_coins
         self.dir, self.interval, self.closers = Path(tempfile.mkdtemp(prefix="ferro-")), interval, []
         self.builders = [Node(self, f"builder-{n}") for n in range(builders)]
         self.nodes = self.builders + [Node(self, f"relay-{n}") for n in range(relays)]

@@ -218,6 +218,8 @@ pub struct ChainParams {
     pub block_vbytes: u64,
     /// The time between blocks. With 0, they are made only on request.
     pub block_interval_s: u32,
+    /// How many genesis coins there are.
+    pub genesis_coins: u64,
 }
 
 impl ChainParams {
@@ -233,7 +235,12 @@ impl ChainParams {
 impl Default for ChainParams {
     /// Ample blocks, one a minute, and nobody to build them yet.
     fn default() -> Self {
-        Self { builders: Arc::default(), block_vbytes: 30_000_000, block_interval_s: 60 }
+        Self {
+            builders: Arc::default(),
+            block_vbytes: 30_000_000,
+            block_interval_s: 60,
+            genesis_coins: crate::ALL_GENESIS_COINS,
+        }
     }
 }
 

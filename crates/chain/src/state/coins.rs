@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bitcoin::{OutPoint, Txid};
 
-use crate::{Block, ChainStore, Coin, Step, StoreError, StoredOutput, Tx, TxLocation};
+use crate::{
+    Block, ChainStore, Coin, GENESIS_TXID, Step, StoreError, StoredOutput, Tx, TxLocation,
+};
 
 /// The unspent outputs at the tip: the store, plus the blocks that have been connected or undone
 /// since its last commit. Those are kept as they are, with their indexes, so moving the tip copies
@@ -19,11 +21,13 @@ pub(super) struct Coins {
     /// The store's last step, for a moment more. Whoever follows a block asks about all of it, and
     /// memory answers several times faster than the store.
     pub(super) just_saved: Option<Step>,
+    /// A store has every genesis coin, and the network only so many.
+    genesis_coins: u64,
 }
 
 impl Coins {
-    pub(super) fn new(store: Arc<dyn ChainStore>) -> Self {
-        Self { store, unsaved: Vec::new(), just_saved: None }
+    pub(super) fn new(store: Arc<dyn ChainStore>, genesis_coins: u64) -> Self {
+        Self { store, unsaved: Vec::new(), just_saved: None, genesis_coins }
     }
 
     fn newest_first(&self) -> impl Iterator<Item = &Step> {
@@ -85,6 +89,9 @@ impl Coins {
     }
 
     fn stored_output(&self, outpoint: &OutPoint) -> Result<Option<StoredOutput>, StoreError> {
+        if u64::from(outpoint.vout) >= self.genesis_coins && outpoint.txid == *GENESIS_TXID {
+            return Ok(None);
+        }
         Ok(self.store.output(outpoint)?.filter(|output| !self.is_undone(output.coin.height)))
     }
 }

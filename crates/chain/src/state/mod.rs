@@ -160,13 +160,13 @@ impl Chain {
         let pruning = Pruning::new(retention, &tree, &active);
         let backfill = Backfill::new(&tree, &active);
         let mut chain = Self {
+            coins: Coins::new(store, params.genesis_coins),
             params,
             verifier,
             tree,
             active,
             best: tip,
             best_header: tip,
-            coins: Coins::new(store),
             held: BTreeMap::new(),
             released: Vec::new(),
             mover: Worker::Idle,

@@ -90,7 +90,12 @@ impl Rig {
 
 fn open(store: &Arc<MemoryStore>, retention: Retention) -> Chain {
     let builders = [BuilderKey::public_key(&SECRET)].into();
-    let params = ChainParams { builders, block_vbytes: 200_000, block_interval_s: 0 };
+    let params = ChainParams {
+        builders,
+        block_vbytes: 200_000,
+        block_interval_s: 0,
+        ..ChainParams::default()
+    };
     Chain::open(params, store.clone(), Arc::new(StandInVerifier::new(0)), retention).unwrap()
 }
 

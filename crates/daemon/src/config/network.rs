@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use ferro_chain::ChainParams;
 use ferro_chain::hashing::sha256;
+use ferro_chain::{ALL_GENESIS_COINS, ChainParams, SHOWN_GENESIS_COINS};
 use ferro_relay::peers::Network;
 use ferro_transport::Latency;
 use ferro_wire::NodeId;
@@ -20,6 +20,9 @@ pub struct NetworkFile {
     pub block_vbytes: u64,
     /// The time between blocks. With 0, they are made only on request.
     pub block_interval_s: u32,
+    /// How many genesis coins there are. Without it, all 2³².
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub genesis_coins: Option<u32>,
     /// Delay that nodes add to their links, for networks that are not really spread out.
     ///
     /// It gains realistic times on one machine, and nothing that was measured as a gain. It is off because
@@ -52,6 +55,9 @@ impl NetworkFile {
         source.require(ids.len() == file.builders.len(), "builders", "must not repeat an `id`")?;
         source.require(ids.len() <= 128, "builders", "must not be more than 128")?;
         source.require_in(1_000..=1_000_000_000, "block_vbytes", file.block_vbytes)?;
+        if let Some(coins) = file.genesis_coins {
+            source.require_in(SHOWN_GENESIS_COINS..=u32::MAX, "genesis_coins", coins)?;
+        }
         Ok(file)
     }
 
@@ -61,6 +67,7 @@ impl NetworkFile {
             builders: self.builders.iter().map(|builder| builder.id.0).collect(),
             block_vbytes: self.block_vbytes,
             block_interval_s: self.block_interval_s,
+            genesis_coins: self.genesis_coins.map_or(ALL_GENESIS_COINS, u64::from),
         }
     }
 
@@ -70,6 +77,7 @@ impl NetworkFile {
         let builders: Vec<NodeId> = self.builders.iter().map(|builder| builder.id).collect();
         let mut rules = self.block_vbytes.to_le_bytes().to_vec();
         rules.extend(builders.iter().flat_map(|id| id.0));
+        rules.extend(self.genesis_coins.iter().flat_map(|coins| coins.to_le_bytes()));
         let id = u64::from_le_bytes(*sha256(&[&rules]).first_chunk().expect("a hash is longer"));
         Network { id, builders, published: self.published().map(|node| node.contact()).collect() }
     }
@@ -86,7 +94,14 @@ impl NetworkFile {
 impl Default for NetworkFile {
     fn default() -> Self {
         let ChainParams { block_vbytes, block_interval_s, .. } = ChainParams::default();
-        let (bootstrap, builders) = (Vec::new(), Vec::new());
-        Self { block_vbytes, block_interval_s, latency: Latency::None, bootstrap, builders }
+        let (genesis_coins, bootstrap, builders) = Default::default();
+        Self {
+            block_vbytes,
+            block_interval_s,
+            genesis_coins,
+            latency: Latency::None,
+            bootstrap,
+            builders,
+        }
     }
 }

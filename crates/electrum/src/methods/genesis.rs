@@ -9,19 +9,16 @@ use bitcoin::absolute::LockTime;
 use bitcoin::consensus::encode::serialize_hex;
 use bitcoin::transaction::Version;
 use bitcoin::{Amount, Transaction, TxIn, TxOut};
-use ferro_chain::Coin;
+use ferro_chain::{Coin, SHOWN_GENESIS_COINS};
 
 use crate::lanes::Lane;
 use crate::output::Part;
 use crate::session::Caller;
 
-/// About as many as fit in the 4 MB to which decoders limit a transaction.
-const COINS: usize = 128_000;
-
 static JSON: LazyLock<String> = LazyLock::new(|| {
     let Coin { value_sat, script, .. } = Coin::genesis();
     let coin = TxOut { value: Amount::from_sat(value_sat), script_pubkey: script.to_vec().into() };
-    let (input, output) = (vec![TxIn::default()], vec![coin; COINS]);
+    let (input, output) = (vec![TxIn::default()], vec![coin; SHOWN_GENESIS_COINS as usize]);
     let tx = Transaction { version: Version::ONE, lock_time: LockTime::ZERO, input, output };
     format!("\"{}\"", serialize_hex(&tx))
 });

@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::{fs, thread};
 
+use ferro_chain::GENESIS_TXID;
 use ferro_launcher::{LocalNetwork, NodeEntry, Options};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -155,6 +156,27 @@ fn a_network_started_again_in_its_directory_keeps_what_was_saved() {
 
     let second = LocalNetwork::start(FERRO.as_ref(), dir.path(), &Options::default());
     assert!(second.unwrap_err().to_string().contains("already running"));
+}
+
+#[test]
+fn a_network_with_an_electrum_server_has_few_genesis_coins_unless_it_began_without() {
+    for electrum in [true, false] {
+        let dir = TempDir::new().unwrap();
+        let options = Options { nodes: 1, block_interval_s: 0, ..Options::default() };
+        for options in [electrum, !electrum].map(|electrum| Options { electrum, ..options.clone() })
+        {
+            let network = LocalNetwork::start(FERRO.as_ref(), dir.path(), &options).unwrap();
+            let node = network.nodes()[0].client().unwrap();
+            let has = |coin: u32| {
+                let found = RUNTIME.block_on(node.call("gettxout", (*GENESIS_TXID, coin)));
+                !serde_json::Value::is_null(&found.unwrap())
+            };
+            assert_eq!([has(127_999), has(128_000)], [true, !electrum]);
+            let mut faucet = Command::new(FERRO);
+            faucet.args(["faucet", "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080", "--dir"]);
+            assert!(faucet.arg(dir.path()).output().unwrap().status.success());
+        }
+    }
 }
 
 #[test]

@@ -35,7 +35,12 @@ pub struct Traffic {
 impl Traffic {
     pub fn new(seed: u64, mix: Mix) -> Self {
         let builders = [BuilderKey::public_key(&[1; 32])].into();
-        let params = ChainParams { builders, block_vbytes: 1 << 30, block_interval_s: 0 };
+        let params = ChainParams {
+            builders,
+            block_vbytes: 1 << 30,
+            block_interval_s: 0,
+            ..ChainParams::default()
+        };
         let key = BuilderKey::new(&[1; 32], &params).expect("the key is a builder's");
         let (rng, tip) = (SmallRng::seed_from_u64(seed), MemoryView::new().tip());
         Self { rng, mix, key, tip, used: [0; WALLETS], confirmed: Vec::new() }

@@ -20,7 +20,8 @@ fn open(store: impl ChainStore + 'static) -> Chain {
 
 fn open_with(store: impl ChainStore + 'static, block_vbytes: u64) -> Chain {
     let builders = [BuilderKey::public_key(&SECRET)].into();
-    let params = ChainParams { builders, block_vbytes, block_interval_s: 0 };
+    let params =
+        ChainParams { builders, block_vbytes, block_interval_s: 0, ..ChainParams::default() };
     Chain::open(params, Arc::new(store), Arc::new(AcceptAllVerifier), Retention::default()).unwrap()
 }
 

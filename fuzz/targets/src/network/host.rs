@@ -136,6 +136,7 @@ fn settings(index: usize, variant: u8, group: GroupSettings) -> Settings {
         builders: builders.iter().map(|id| id.0).collect(),
         block_vbytes: if has(0) { 1_500 } else { 1_000_000 },
         block_interval_s: if has(1) && has(2) { 60 } else { 0 },
+        ..ChainParams::default()
     };
     let mut pool = Limits::default();
     if has(3) {

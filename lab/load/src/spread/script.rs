@@ -174,7 +174,8 @@ impl Script {
         let range = host.map_or(0..whole, |host| boundary(host)..boundary(host + 1));
         let coin = |offset| {
             let coin = u32::try_from(u64::from(self.first_coin) + offset).ok();
-            coin.filter(|coin| *coin <= FIRST_ATTACKER_COIN).ok_or(LoadError::OutOfCoins)
+            coin.filter(|coin| *coin <= FIRST_ATTACKER_COIN)
+                .ok_or(LoadError::OutOfCoins(FIRST_ATTACKER_COIN))
         };
         Ok(coin(range.start)?..coin(range.end)?)
     }

@@ -8,8 +8,7 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use super::*;
 
 /// Pays a script from a genesis coin, and then looks up that coin's value as BDK does.
-fn value_found_sat(coin: u32) -> Option<u64> {
-    let network = Network::solo();
+fn value_found_sat(network: &Network, coin: u32) -> Option<u64> {
     let server = Server::start(&network[0], "");
     network[0].mine_only([&TxBuilder::new([Utxo::genesis(coin)]).pay(600, script(1)).build()]);
     let mut wallet = server.connect();
@@ -25,11 +24,15 @@ fn value_found_sat(coin: u32) -> Option<u64> {
 
 #[test]
 fn a_wallet_finds_the_genesis_coin_that_paid_it() {
-    assert_eq!(value_found_sat(127_999), Some(COIN_SAT));
+    assert_eq!(value_found_sat(&Network::solo(), 127_999), Some(COIN_SAT));
 }
 
 #[test]
-#[should_panic(expected = "known bug genesis-coin-stops-ldk")]
 fn a_wallet_finds_the_last_genesis_coin_too() {
-    assert_eq!(value_found_sat(u32::MAX), Some(COIN_SAT), "known bug genesis-coin-stops-ldk");
+    let network = Network::start("--nodes 1 --builders 1 --electrum");
+    assert_eq!(value_found_sat(&network, 127_999), Some(COIN_SAT));
+    for coin in [128_000, u32::MAX] {
+        let payment = TxBuilder::new([Utxo::genesis(coin)]).fee_sat(500).build();
+        assert_eq!(network[0].error("sendrawtransaction", json!([hex(&payment)])).code, -25);
+    }
 }

@@ -32,7 +32,8 @@ pub fn network(builders: usize, relays: usize, block_vbytes: u64, courier: bool)
         published: if courier { contacts.clone() } else { Vec::new() },
     });
     let keys = contacts.iter().map(|contact| contact.id.0).collect();
-    let params = ChainParams { builders: keys, block_vbytes, block_interval_s: 0 };
+    let params =
+        ChainParams { builders: keys, block_vbytes, block_interval_s: 0, ..ChainParams::default() };
     let settings = |host: usize| Settings {
         membership: Membership {
             id: contact(host).id,

@@ -32,7 +32,12 @@ pub struct History {
 impl History {
     pub fn new(seed: u64) -> Self {
         let builders = [BuilderKey::public_key(&[1; 32])].into();
-        let params = ChainParams { builders, block_vbytes: 1 << 30, block_interval_s: 0 };
+        let params = ChainParams {
+            builders,
+            block_vbytes: 1 << 30,
+            block_interval_s: 0,
+            ..ChainParams::default()
+        };
         Self {
             is_linked: true,
             seed,

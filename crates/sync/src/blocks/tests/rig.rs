@@ -186,7 +186,12 @@ impl Net {
 impl Node {
     pub fn new(keep_blocks: Option<u32>) -> Self {
         let builders = [BuilderKey::public_key(&SECRET)].into();
-        let params = ChainParams { builders, block_vbytes: 3_000_000, block_interval_s: 0 };
+        let params = ChainParams {
+            builders,
+            block_vbytes: 3_000_000,
+            block_interval_s: 0,
+            ..ChainParams::default()
+        };
         let store = Arc::new(MemoryStore::default());
         let verifier = Arc::new(StandInVerifier::new(0));
         let chain = Chain::open(
