@@ -8,11 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-648 of 673 are fixed, and 13 are physical limits.
+655 of 679 are fixed, and 13 are physical limits.
 
 ## Open
 
-- A payment straight from a genesis coin numbered 128,000 or higher stops an ldk-node's on-chain wallet from syncing through `ferro electrum`, for good. Anyone can send one. ([Details](genesis-coin-stops-ldk.md))
 - Until a builder has answered for a stranger's waiting payment, a full relay can acknowledge a cheaper rival that spends only some of its coins. Check the receipts. ([Details](full-relay-forgets-an-unanswered-payment.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If an old channel closes in a block that a pruning node skips by a snapshot, that channel's packages stay `unknown` and its armed records never end. Abandon them, or keep every block. ([Details](snapshot-hides-a-missed-close.md))
@@ -218,6 +217,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
+| [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
@@ -240,7 +240,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [displaced-payment-needs-a-courier](displaced-payment-needs-a-courier.md) | 2 | broken promise, security | fixed |
 | [empty-requests-slow-a-snapshot](empty-requests-slow-a-snapshot.md) | 2 | security | fixed |
 | [gateway-health-shows-a-password](gateway-health-shows-a-password.md) | 2 | security | fixed |
-| [genesis-coin-stops-ldk](genesis-coin-stops-ldk.md) | 2 | security | **open** |
+| [genesis-coin-stops-ldk](genesis-coin-stops-ldk.md) | 2 | security | fixed |
 | [long-history-stops-ldk](long-history-stops-ldk.md) | 2 | security | fixed |
 | [long-polls-use-up-the-open-files](long-polls-use-up-the-open-files.md) | 2 | security, broken promise | fixed |
 | [old-offer-keeps-a-relay-on-an-undone-branch](old-offer-keeps-a-relay-on-an-undone-branch.md) | 2 | security, crash or hang | fixed |
@@ -511,6 +511,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [deep-spender-is-not-named](deep-spender-is-not-named.md) | 3 | wrong answer | fixed |
 | [descendant-spoils-a-quote](descendant-spoils-a-quote.md) | 3 | wrong answer | fixed |
 | [disk-forecast-misses-a-filling-chain](disk-forecast-misses-a-filling-chain.md) | 3 | wrong answer | fixed |
+| [electrum-agrees-on-version-1-5](electrum-agrees-on-version-1-5.md) | 3 | wrong answer | fixed |
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | fixed |
 | [emptied-source-counts-as-a-refill](emptied-source-counts-as-a-refill.md) | 3 | wrong answer | fixed |
 | [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | limit |
@@ -520,6 +521,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
 | [health-is-ok-after-a-start-on-a-full-disk](health-is-ok-after-a-start-on-a-full-disk.md) | 3 | wrong answer | fixed |
 | [health-is-ok-on-a-read-only-disk](health-is-ok-on-a-read-only-disk.md) | 3 | wrong answer | fixed |
+| [histogram-ignores-packages](histogram-ignores-packages.md) | 3 | wrong answer | fixed |
 | [histogram-keeps-a-heavy-twin](histogram-keeps-a-heavy-twin.md) | 3 | wrong answer | fixed |
 | [hung-chain-disk-is-healthy](hung-chain-disk-is-healthy.md) | 3 | wrong answer | fixed |
 | [idle-relay-misses-a-short-pause](idle-relay-misses-a-short-pause.md) | 3 | wrong answer | fixed |
@@ -576,6 +578,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [stranded-relay-ignores-a-peer-with-every-block](stranded-relay-ignores-a-peer-with-every-block.md) | 3 | crash or hang | **open** |
 | [stray-rulings-file-stops-the-start](stray-rulings-file-stops-the-start.md) | 3 | crash or hang | fixed |
 | [template-needs-a-new-thread](template-needs-a-new-thread.md) | 3 | crash or hang | fixed |
+| [waiting-broadcast-stops-its-connection](waiting-broadcast-stops-its-connection.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
 | [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | fixed |
@@ -601,6 +604,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [dead-courier-link-goes-unseen](dead-courier-link-goes-unseen.md) | 3 | broken promise | fixed |
 | [displaced-ladder-misses-a-block](displaced-ladder-misses-a-block.md) | 3 | broken promise | fixed |
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
+| [electrum-cannot-use-the-cookie](electrum-cannot-use-the-cookie.md) | 3 | broken promise | fixed |
+| [electrum-refuses-a-number-as-a-flag](electrum-refuses-a-number-as-a-flag.md) | 3 | broken promise | fixed |
 | [endings-get-a-courier-paused](endings-get-a-courier-paused.md) | 3 | broken promise | fixed |
 | [equal-payments-get-no-kept-turns](equal-payments-get-no-kept-turns.md) | 3 | broken promise | fixed |
 | [every-ladder-pays-for-one-rival](every-ladder-pays-for-one-rival.md) | 3 | broken promise | **open** |
