@@ -6,7 +6,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 - Without a courier, the hostile benchmark's worst p99 was 0.89, 1.25 and 0.38 s, against 0.56, 0.50 and 0.58 s at 5c6418f6. Both slow runs were in the class with one honest peer. [The runs](runs/cost-of-fixes.md) have the rest.
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
-- A waiting payment that was replaced only at the builders stays in view at its relay.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
 - One ladder of 2,367 was a rung above a checker's bound. In 3 sequences of 97, a lone node and a gateway showed different rungs after a second arming.
 - Seeds 20030 and 20151 of `twins_offer_the_same` fail. In each, a fired record's ancestor is bumped, and only one twin withholds what descends from it. In the first, the other was just restored to an empty disk.

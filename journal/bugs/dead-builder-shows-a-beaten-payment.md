@@ -17,8 +17,8 @@ With one of two builders dead, a full relay's histories kept a payment that a la
 
 ## Fix
 
-A record counts as held if most of the builders that have answered hold it. If half or more of those refuse it, readers are shown a rival that is not so disputed. It still counts in quotes until most of all builders refuse it.
+A record counts as held if most of the builders that have answered hold it. If half or more of those refuse it, readers are shown a rival that is not so disputed. It still counts in quotes until most builders refuse it.
 
 ## Cost
 
-If the quickest builder refuses a payment, its earlier rival can be shown until the others answer. [What a builder said before it died](dead-builders-last-answer-still-counts.md) still counts.
+If the quickest builder refuses a payment, its earlier rival can be shown until the others answer. [What a builder said before it died](dead-builders-last-answer-still-counts.md) went on counting.

@@ -110,6 +110,12 @@ impl Builders {
         if 2 * ready.count_ones() > self.others.count_ones() { ready } else { self.others }
     }
 
+    /// Those that were ready when the latest heartbeat came, or all if none was.
+    pub fn lately_heard(&self) -> BuilderSet {
+        let latest = self.beats.iter().flatten().map(|beat| beat.at).max();
+        latest.map(|at| self.ready(at)).filter(|ready| *ready != 0).unwrap_or(self.others)
+    }
+
     /// Those whose floors are not known to keep this out.
     pub fn taking(&self, priority: Priority, now: Moment) -> BuilderSet {
         self.others & !self.those(|beat| now < beat.ready_until && beat.floor > priority)

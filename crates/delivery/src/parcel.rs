@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::Contents;
 use crate::builders::positions;
-use crate::refusals::Refusals;
+use crate::refusals::{Refusals, Refused};
 use crate::vouching::Vouching;
 
 /// Best first.
@@ -50,6 +50,8 @@ pub(crate) struct Parcel {
     /// Its names with carriers. It gets another each time that it sheds a confirmed member.
     pub keys: SmallVec<[Key; 1]>,
     pub answers: Answers,
+    /// What its record was last told of those.
+    pub majority: Majority,
     /// When a builder last said that it holds or refuses it, and when it was last searched for.
     pub answered_at: Moment,
     pub searched_at: Option<Moment>,
@@ -63,12 +65,14 @@ pub(crate) struct Answers {
     pub given: BuilderSet,
     pub holding: BuilderSet,
     pub signed: BuilderSet,
+    /// Those whose answers a round has found to have expired.
+    pub expired: BuilderSet,
     /// The low half of each one's tick.
     ticks: Vec<u32>,
     pub refusals: Refusals,
 }
 
-/// What more than half of the builders have last said of a parcel.
+/// What more than half of the builders that are still heard have last said of a parcel.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Majority {
     /// None holds it or refuses it.
@@ -80,6 +84,8 @@ pub enum Majority {
     Disputes,
     /// They refuse it.
     Refuses,
+    /// They refuse it, and name a rival.
+    HoldsRival,
 }
 
 /// The wait for some builders' answers.
@@ -149,18 +155,22 @@ impl Parcel {
 }
 
 impl Answers {
-    pub fn majority(&self, builders: BuilderSet) -> Majority {
-        let are_most = |some: BuilderSet| 2 * some.count_ones() > builders.count_ones();
-        let refusing = self.refusals.by(|_| true);
-        // Half of the builders may be down for good.
-        if self.holding.count_ones() > refusing.count_ones() {
-            Majority::Holds
+    /// What the answers that still count come to, if the `expected` builders may yet add theirs.
+    pub fn majority(&self, expected: impl FnOnce() -> BuilderSet) -> Majority {
+        let refusing = self.refusals.by(|_| true) & !self.expired;
+        if (self.holding & !self.expired).count_ones() > refusing.count_ones() {
+            return Majority::Holds;
+        } else if refusing == 0 {
+            return Majority::Unknown;
+        }
+        let voters = (expected() | self.given) & !self.expired;
+        let are_most = |some: BuilderSet| 2 * some.count_ones() > voters.count_ones();
+        if are_most(refusing & self.refusals.by(Refused::names_a_rival)) {
+            Majority::HoldsRival
         } else if are_most(refusing) {
             Majority::Refuses
-        } else if refusing != 0 {
-            Majority::Disputes
         } else {
-            Majority::Unknown
+            Majority::Disputes
         }
     }
 
@@ -183,6 +193,7 @@ impl Answers {
         self.ticks.resize(self.ticks.len().max(place + 1), 0);
         self.ticks[place] = tick as u32;
         self.given |= bit;
+        self.expired &= !bit;
         self.holding = self.holding & !bit | if finding == Finding::Holding { bit } else { 0 };
         self.signed = self.signed & !bit | if is_signed { bit } else { 0 };
         let mut is_news = false;

@@ -154,6 +154,10 @@ impl Refused {
         self.grounds.reason == Reason::MempoolMinFee
     }
 
+    pub fn names_a_rival(&self) -> bool {
+        !self.grounds.conflicts.is_empty()
+    }
+
     /// Whether the builder's next block may end it, whatever its pool holds.
     pub fn depends_on_tip(&self) -> bool {
         matches!(

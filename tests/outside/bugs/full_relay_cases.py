@@ -201,5 +201,22 @@ def history_keeps_its_broadcasts_while_a_large_block_is_undone():
     promise(not seen, seen)
 
 
+@case
+def full_relay_hides_a_waiting_payment_that_the_builders_have_replaced():
+    """A relay with room shows the rival alone."""
+    def is_shown(is_full):
+        with served(SMALL_POOL) as (builder, relay, _):
+            if is_full:
+                crowd(builder, [relay])
+            payment, rival = Tx([coin(0)], 1_000), Tx([coin(0)], 3_000, outputs=2)
+            relay.accept(payment)
+            wait(lambda: builder.holds(payment), "the payment")
+            builder.accept(rival)
+            wait(lambda: relay.getpackagestatus(payment.txid)["builders"]["refusing"], "the builder's refusal")
+            return not happens(lambda: relay.gettxout(payment.txid, 0) is None, 10)
+    need(not is_shown(False), "the control shows it too")
+    promise(not is_shown(True), "10 s after the only builder has refused it for a rival, gettxout still has its output")
+
+
 if __name__ == "__main__":
     run_cases()

@@ -3,13 +3,13 @@
 use ferro_relay::childless;
 use ferro_relay::heartbeats::{ReceivedBeat, bit_of};
 use ferro_wire::carry::{Finding, Statement};
-use ferro_wire::courier::{CourierMessage, ParcelId, Priority};
+use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, Priority};
 use ferro_wire::{LinkId, Moment};
 
 use super::{News, Sender};
 use crate::Context;
 use crate::courier::Heard;
-use crate::parcel::Answers;
+use crate::parcel::{Answers, Parcel};
 use crate::refusals::Prospect;
 use crate::vouching::LIFE;
 
@@ -157,6 +157,18 @@ impl Sender {
         }
     }
 
+    /// Which of a parcel's answers have expired, if that or a builder's silence changes anything. While none counts
+    /// this node may be cut off, and goes by what it knew.
+    pub(super) fn newly_expired(
+        &self,
+        parcel: &Parcel,
+        counting: BuilderSet,
+    ) -> Option<BuilderSet> {
+        let (answers, expired) = (&parcel.answers, parcel.answers.given & !counting);
+        let is_stale = || answers.majority(|| self.builders.lately_heard()) != parcel.majority;
+        (counting != 0 && (expired != answers.expired || is_stale())).then_some(expired)
+    }
+
     /// Changes a parcel's answers, and keeps the account of refusals.
     pub(super) fn change_answers<T>(
         &mut self,
@@ -166,10 +178,9 @@ impl Sender {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         let is_refused = |answers: &Answers| answers.refusals.current().next().is_some();
         let (was_refused, bytes) = (is_refused(&parcel.answers), parcel.answers.refusals.bytes());
-        let before = parcel.answers.majority(self.builders.others);
         let outcome = change(&mut parcel.answers);
-        let majority = parcel.answers.majority(self.builders.others);
-        if majority != before {
+        let majority = parcel.answers.majority(|| self.builders.lately_heard());
+        if std::mem::replace(&mut parcel.majority, majority) != majority {
             self.majorities.push((id, childless(&parcel.contents.txs)[0], majority));
         }
         self.refusal_bytes = self.refusal_bytes + parcel.answers.refusals.bytes() - bytes;

@@ -348,16 +348,15 @@ impl Sender {
             .range((round.last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
         let reachable = round.builders & (self.builders.running(now) | self.courier.linked());
         let (turns, mut found) = ((self.parcels.len() as u64).div_ceil(IN_TURN), Vec::new());
-        let (mut outdated, mut unquoted) = (Vec::new(), Vec::new());
+        let (mut outdated, mut unquoted, mut recounted) = (Vec::new(), Vec::new(), Vec::new());
         for (&id, parcel) in rest.take(REVIEWS_PER_TURN) {
             round.last = Some(id);
-            let awaited = parcel
-                .attempt
-                .as_ref()
-                .filter(|attempt| attempt.retries == 0)
-                .map_or(0, |attempt| attempt.silent);
+            let first_attempt = parcel.attempt.as_ref().filter(|attempt| attempt.retries == 0);
+            let awaited = first_attempt.map_or(0, |attempt| attempt.silent);
             let (builders, answers) = (reachable & !awaited, &parcel.answers);
-            let [_, sure] = parcel.answered(builders, &self.vouchings, now);
+            let [counting, sure] = parcel.answered(self.builders.others, &self.vouchings, now);
+            recounted.extend(self.newly_expired(parcel, counting).map(|expired| (id, expired)));
+            let sure = sure & builders;
             let (mut asked, mut offered) = (builders & !sure, 0);
             let absent = sure & !answers.holding;
             let taking = if absent == 0 { 0 } else { self.builders.taking(parcel.priority, now) };
@@ -398,6 +397,7 @@ impl Sender {
                 break;
             }
         }
+        recounted.into_iter().for_each(|(id, set)| self.change_answers(id, |it| it.expired = set));
         for (id, asked, offered) in found {
             self.ask(id, asked & !offered, now);
             self.courier.offer_again(id, self.ways(id, offered, now)[0], Prospect::Poor);

@@ -1,7 +1,8 @@
 //! Which of the transactions that spend one coin is shown.
 //!
 //! A pooled one always is. Among those that are kept out, it is the latest that the builders do not refuse, since
-//! each had to pay for replacing the earlier ones. One that is not shown itself hides no other.
+//! each had to pay for replacing the earlier ones. One that is not shown itself hides no other. The rival may also be one
+//! that only the builders have.
 //!
 //! The children of an unconfirmed version 3 transaction are rivals too.
 
@@ -63,7 +64,8 @@ impl<'a> Contest<'a> {
         while let Some(at) = family.iter().position(|tx| needed.contains(&tx.txid())) {
             let tx = family.swap_remove(at);
             if !self.pool.contains(&tx.txid())
-                && (self.lacks_a_coin(&tx, &saved)
+                && (self.loses_at_the_builders(&tx)
+                    || self.lacks_a_coin(&tx, &saved)
                     || self.loses_a_coin(&tx)?
                     || self.loses_to_a_sibling(&tx)?)
             {
@@ -86,6 +88,14 @@ impl<'a> Contest<'a> {
             place.insert(txs.flat_map(|tx| tx.outpoints().map(|coin| (coin, tx.txid()))).collect());
         }
         Ok(self.spends[&slot].get(&coin).copied())
+    }
+
+    /// The builders answer for whole records, so any that they may hold speaks for its transactions.
+    fn loses_at_the_builders(&self, tx: &Tx) -> bool {
+        let records = &self.reconciler.records;
+        let holders = records.catalog.find(Subject::Tx(tx.txid()));
+        let mut open = holders.filter(|(_, entry)| entry.is_open());
+        open.all(|(slot, _)| records.cache.majority(slot) == Majority::HoldsRival)
     }
 
     /// A reader that cannot look up a coin of a transaction would wait for it for ever.
@@ -191,7 +201,7 @@ fn doubt_of(reconciler: &Reconciler, slot: RecordSlot) -> u8 {
     match reconciler.records.cache.majority(slot) {
         Majority::Unknown | Majority::Holds => 0,
         Majority::Disputes => 1,
-        Majority::Refuses => 2,
+        Majority::Refuses | Majority::HoldsRival => 2,
     }
 }
 

@@ -143,7 +143,7 @@ impl Trial<'_> {
     ) -> Result<Vec<Vec<Tx>>, StorageError> {
         let (records, mut families) = (self.records, Vec::new());
         let is_doubted = match records.cache.majority(slot) {
-            Majority::Refuses => return Ok(families),
+            Majority::Refuses | Majority::HoldsRival => return Ok(families),
             Majority::Unknown | Majority::Disputes => {
                 records.catalog[slot].submitter != Submitter::Wallet
             }

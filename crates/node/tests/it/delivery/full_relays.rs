@@ -155,9 +155,8 @@ fn the_builders_that_are_left_decide_which_rival_is_shown() {
 }
 
 #[test]
-#[should_panic(expected = "known bug dead-builders-last-answer-still-counts")]
 fn a_dead_builders_last_answer_does_not_decide_which_rival_is_shown() {
-    assert!(is_the_held_rival_shown(true), "known bug dead-builders-last-answer-still-counts");
+    assert!(is_the_held_rival_shown(true));
 }
 
 /// One of two builders dies, perhaps after it `has_answered` for a rival that the other then loses.
@@ -176,6 +175,26 @@ fn is_the_held_rival_shown(has_answered: bool) -> bool {
     run_ms(&mut rig, 8_000);
     assert!(rig.node(0).pool().contains(&first.txid()));
     shown(&rig, relay, &[first.clone(), rival]) == [first.txid()].into()
+}
+
+#[test]
+fn a_payment_is_hidden_for_as_long_as_the_living_builders_hold_its_rival() {
+    for is_one_dead in [false, true] {
+        let (mut rig, relay) = (full_relay_of(2, true), 2);
+        evict_junk(&mut rig, relay);
+        let own = [payment(0, 1_000)];
+        submit_at(&mut rig, relay, &[&own[0]], true);
+        let living = if is_one_dead { 0..1 } else { 0..2 };
+        if is_one_dead {
+            rig.kill(1, 0);
+        }
+        let rival = TxBuilder::new([0, 1].map(Utxo::genesis)).fee_sat(3_000).build();
+        for (tx, shown_count) in [(rival, 0), (payment(1, 5_000), 1)] {
+            hand(&mut rig, living.clone(), &[&tx]);
+            run_ms(&mut rig, 8_000);
+            assert_eq!(shown(&rig, relay, &own).len(), shown_count, "{is_one_dead}");
+        }
+    }
 }
 
 #[test]
