@@ -60,6 +60,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
     // Otherwise the first calls would take members that have yet to be asked for dead.
     _ = timeout(group.patience, group.until(View::has_heard_all)).await;
     tasks.spawn(streams::report_gaps(gateway.clone()));
+    tasks.spawn(streams::doubt_the_unheard(gateway.clone()));
     tasks.spawn(monitor::claim_lead(gateway.clone()));
     tasks.spawn(monitor::log_advice(gateway.clone()));
 

@@ -47,7 +47,7 @@ impl Gateway {
             .transpose()
             .map_err(io::Error::other)?;
         let trust = Trust::authorities(config.ca.as_deref()).map_err(io::Error::other)?;
-        let (events, budget) = Default::default();
+        let (events, budget) = (Events::new(config.nodes.len()), Budget::default());
         let group = Arc::new(Group::new(config, &trust, &budget).map_err(io::Error::other)?);
         Ok(Self { group, events, certificate, trust, requests, budget, changes, stopping })
     }

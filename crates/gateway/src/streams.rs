@@ -57,14 +57,11 @@ async fn read_stream(gateway: &Gateway, member: usize) -> Result<(), CallError> 
                 }
             }
         }
-        if group.view(|view| counts(view, member, &event, lapse)) {
-            if height.is_some() {
-                group.note(|view| view.tip.map(|tip| view.show([tip; 2], tip.chainwork)));
-            }
-            gateway.events.tell(member, group.url(member), event);
-        } else {
-            gateway.events.skip(member, event);
+        let is_heard = group.view(|view| counts(view, member, &event, lapse));
+        if is_heard && height.is_some() {
+            group.note(|view| view.tip.map(|tip| view.show([tip; 2], tip.chainwork)));
         }
+        gateway.events.tell(member, group.url(member), event, is_heard);
     }
 }
 
@@ -95,5 +92,20 @@ pub async fn report_gaps(gateway: Arc<Gateway>) {
         gateway.group.until(|view| view.gaps != known).await;
         known = gateway.group.view(|view| view.gaps);
         gateway.events.tell_of_gap();
+    }
+}
+
+/// A member that has had the last word on a package, and stays unheard, may never take it back.
+pub async fn doubt_the_unheard(gateway: Arc<Gateway>) {
+    let (group, mut before) = (&gateway.group, 0);
+    loop {
+        sleep(group.silence()).await;
+        let unheard = group.view(|view| {
+            (0..view.all.len()).filter(|member| !view.is_heard(*member)).map(|it| 1 << it).sum()
+        });
+        let silent = std::mem::replace(&mut before, unheard) & unheard;
+        if silent != 0 {
+            gateway.events.doubt(silent);
+        }
     }
 }

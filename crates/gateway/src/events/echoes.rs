@@ -34,6 +34,8 @@ pub struct Echoes {
 
 struct Entry {
     hash: u64,
+    /// That of its name alone.
+    kind: u64,
     /// The set of nodes that are past it.
     past: u32,
     /// Those of them that have told it themselves.
@@ -67,7 +69,8 @@ impl Echoes {
         }
         let is_settling = event["event"] == "confirmed" || event["event"] == "conflicted";
         let is_ending = event["event"] == "ended" && event["reason"] != "buried";
-        story.push_back(Entry { hash, past: 0, tellers: bit, is_ending, is_settling });
+        let kind = self.hasher.hash_one(&event["event"]);
+        story.push_back(Entry { hash, kind, past: 0, tellers: bit, is_ending, is_settling });
         story.iter_mut().for_each(|entry| entry.past |= bit);
         self.by_age.push_back((now, key));
         true
@@ -91,6 +94,15 @@ impl Echoes {
         true
     }
 
+    /// The set of nodes that have told the last event on this one's package, or others of its kind just before. Their
+    /// pools may differ in the rivals or the quote, and not in the state.
+    pub fn last_tellers(&self, event: &Value) -> Option<u32> {
+        let story = self.stories.get(&self.package_hash(event))?;
+        let last = story.back()?;
+        let alike = story.iter().rev().take_while(|entry| entry.kind == last.kind);
+        Some(alike.fold(0, |tellers, entry| tellers | entry.tellers))
+    }
+
     /// The hash of the event's story, and its own.
     fn hashes(&self, event: &Value) -> (u64, u64) {
         let hash = self.hasher.hash_one(event);
@@ -101,7 +113,7 @@ impl Echoes {
         }
     }
 
-    fn package_hash(&self, event: &Value) -> u64 {
+    pub fn package_hash(&self, event: &Value) -> u64 {
         self.hasher.hash_one(event.get("children").unwrap_or(&event["txids"]))
     }
 
