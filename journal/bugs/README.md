@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-657 of 680 are fixed, and 13 are physical limits.
+664 of 687 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -192,10 +192,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [cheap-ladder-makes-ladders-fight](cheap-ladder-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | fixed |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | fixed |
+| [cut-brings-an-armed-deadline-forward](cut-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
 | [deadline-falls-within-a-parents-delay](deadline-falls-within-a-parents-delay.md) | 1 | broken promise | fixed |
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | fixed |
 | [disarmed-ladder-fires-between-two-restores](disarmed-ladder-fires-between-two-restores.md) | 1 | broken promise | fixed |
 | [electrum-keeps-the-fee-cap](electrum-keeps-the-fee-cap.md) | 1 | broken promise | fixed |
+| [evicted-fee-coin-keeps-a-justice-armed](evicted-fee-coin-keeps-a-justice-armed.md) | 1 | broken promise | fixed |
 | [followers-own-pool-raises-a-ladder](followers-own-pool-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [freed-package-waits-behind-refused-ones](freed-package-waits-behind-refused-ones.md) | 1 | broken promise | fixed |
 | [full-disk-brings-an-armed-deadline-forward](full-disk-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
@@ -205,6 +207,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [justices-bid-against-each-other](justices-bid-against-each-other.md) | 1 | broken promise | fixed |
 | [ladder-outbids-its-lost-bump](ladder-outbids-its-lost-bump.md) | 1 | broken promise | fixed |
 | [ladder-with-an-added-coin-is-not-superseded](ladder-with-an-added-coin-is-not-superseded.md) | 1 | broken promise | fixed |
+| [lagging-member-meets-a-deadline-early](lagging-member-meets-a-deadline-early.md) | 1 | broken promise | fixed |
 | [late-builder-raises-a-ladder](late-builder-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [late-follower-parks-a-dear-rung](late-follower-parks-a-dear-rung.md) | 1 | broken promise | fixed |
 | [late-follower-raises-a-ladder](late-follower-raises-a-ladder.md) | 1 | broken promise | fixed |
@@ -300,6 +303,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-ends-on-a-late-members-event](gateway-ends-on-a-late-members-event.md) | 2 | wrong answer | fixed |
 | [gateway-forgets-a-parent-with-dust](gateway-forgets-a-parent-with-dust.md) | 2 | wrong answer | fixed |
 | [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | fixed |
+| [gateway-keeps-an-unheard-members-last-word](gateway-keeps-an-unheard-members-last-word.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [group-refuses-what-its-test-allows](group-refuses-what-its-test-allows.md) | 2 | wrong answer | fixed |
 | [health-and-alerts-stay-silent](health-and-alerts-stay-silent.md) | 2 | wrong answer | fixed |
@@ -341,6 +345,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [restore-revives-an-abandoned-remainder](restore-revives-an-abandoned-remainder.md) | 2 | wrong answer | fixed |
 | [resumegroup-denies-commits](resumegroup-denies-commits.md) | 2 | wrong answer | fixed |
 | [retried-refusal-reorders-a-batch](retried-refusal-reorders-a-batch.md) | 2 | wrong answer | fixed |
+| [returning-member-says-a-fired-justice-ended](returning-member-says-a-fired-justice-ended.md) | 2 | wrong answer | fixed |
 | [salvage-revives-a-refused-payment](salvage-revives-a-refused-payment.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
 | [snapshot-forgets-what-blocks-cost](snapshot-forgets-what-blocks-cost.md) | 2 | wrong answer | fixed |
@@ -351,7 +356,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [spend-confirms-between-two-pages](spend-confirms-between-two-pages.md) | 2 | wrong answer | fixed |
 | [stale-relay-refuses-for-confirmed-dust](stale-relay-refuses-for-confirmed-dust.md) | 2 | wrong answer | fixed |
 | [status-is-ok-with-an-expired-certificate](status-is-ok-with-an-expired-certificate.md) | 2 | wrong answer | fixed |
+| [status-misses-a-newer-armed-record](status-misses-a-newer-armed-record.md) | 2 | wrong answer | fixed |
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | fixed |
+| [top-rung-lists-a-stale-deadline](top-rung-lists-a-stale-deadline.md) | 2 | wrong answer | fixed |
 | [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | fixed |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [unused-quota-of-zero-fails-health](unused-quota-of-zero-fails-health.md) | 2 | wrong answer | fixed |

@@ -176,6 +176,7 @@ impl Saved {
             incomplete: reader.incomplete(),
             records: Records::new(reader, settings, seed),
             ladders: Default::default(),
+            moving_deadlines: Default::default(),
             work_queue: WorkQueue::new(seed),
             scanner: Default::default(),
             events: Default::default(),
@@ -381,7 +382,7 @@ impl Saved {
             .map(Output::Write)
             .for_each(&mut push);
         events.into_iter().map(Output::Event).for_each(&mut push);
-        self.watcher.drain_events(store).map(Output::Event).for_each(&mut push);
+        self.watcher.drain_events(&self.reconciler.records).map(Output::Event).for_each(&mut push);
         std::iter::from_fn(|| self.calls.poll_reply())
             .chain(self.watcher.drain_replies())
             .filter_map(|reply| self.lifting.pass_on(reply))
@@ -427,10 +428,8 @@ impl Saved {
         cx: &mut Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
         self.held_events.review_soon();
-        match status::status(&mut self.reconciler, txid, cx)? {
-            None => self.armed_status(txid, cx),
-            status => Ok(status),
-        }
+        let ordinary = status::status(&mut self.reconciler, txid, cx)?;
+        Ok(self.later_armed_status(txid, ordinary.as_ref(), cx)?.or(ordinary))
     }
 
     /// Keeps a question while the climb in its `answer` is being written, and returns whether it has.

@@ -172,10 +172,15 @@ impl Fuse {
         Subject::Coin(OutPoint::new(funding.txid, !funding.vout))
     }
 
-    /// The deadline, if the first of its parents confirms at `height`, and delays among its members keep it out
-    /// of the blocks up to `delayed_height`.
-    pub(super) fn counted_from(&self, height: u32, delayed_height: u32) -> u32 {
-        let CountStart { least_height, locked_height, .. } = self.start;
+    /// The deadline, if its parents confirm at `heights`, and delays among its members keep it out of the blocks up
+    /// to `delayed_height`.
+    pub(super) fn counted_from(&self, heights: &[u32], delayed_height: u32) -> u32 {
+        let CountStart { mut least_height, locked_height, .. } = self.start;
+        // The last of them may have been in a block that the node lacked at the firing.
+        if heights.len() > 1 && least_height > locked_height {
+            least_height = least_height.min(heights.iter().copied().fold(locked_height, u32::max));
+        }
+        let height = heights.iter().copied().min().unwrap_or(0);
         let locked_height = locked_height.max(delayed_height);
         match height.max(least_height).saturating_add(self.blocks) {
             deadline if deadline > locked_height => deadline,
@@ -303,6 +308,13 @@ impl Record {
         takes_stake && self.is_of_a_call() && self.first_called_at() > armed.called_at()
     }
 
+    /// Whether it is the package of an armed row that has these txids and this stamp, or what is left of that.
+    pub(super) fn is_successor_of(&self, txids: &[Txid], stamp: Timestamp) -> bool {
+        self.names().all(|name| txids.contains(&name))
+            && (self.names().count() == txids.len()
+                || self.is_remainder && self.called_at() == stamp)
+    }
+
     /// Whether its call may have known of a record with a lower timestamp.
     pub(super) fn may_follow(&self, earlier: &Self) -> bool {
         self.seen.as_ref().zip(earlier.seen.as_ref()).is_none_or(|(own, other)| own.covers(other))
@@ -328,14 +340,15 @@ impl Record {
     }
 
     /// That of an armed ladder, if it depends on when something confirms. What is not in the chain counts as being
-    /// in the next block.
-    pub(super) fn armed_deadline_height(&self, chain: &dyn ChainView) -> Option<u32> {
-        let (fuse, chain) = (self.fuse.as_ref()?, Reached::of(chain));
-        let height = |txid: &Txid| chain.confirmed_height(txid).unwrap_or(chain.tip().height + 1);
-        let first = fuse.start.parents.iter().map(height).min();
-        let delayed =
-            self.delays().iter().map(|(member, blocks)| height(member) + blocks - 1).max();
-        first.or(delayed).map(|_| fuse.counted_from(first.unwrap_or(0), delayed.unwrap_or(0)))
+    /// in the block after `tip_height`.
+    pub(super) fn armed_deadline_height(&self, tip_height: u32, chain: &Reached) -> Option<u32> {
+        let fuse = self.fuse.as_ref()?;
+        let height = |txid: &Txid| chain.height_of(txid).unwrap_or(tip_height.saturating_add(1));
+        let heights = Vec::from_iter(fuse.start.parents.iter().map(height));
+        let delay = |(member, blocks): &(Txid, u32)| height(member).saturating_add(blocks - 1);
+        let delayed = self.delays().iter().map(delay).max();
+        (!heights.is_empty() || delayed.is_some())
+            .then(|| fuse.counted_from(&heights, delayed.unwrap_or(0)))
     }
 
     /// The members that must be so many blocks old before a block can hold a ladder's first rung.

@@ -3,12 +3,13 @@
 use ferro_chain::{Chain, Tx, Txid};
 use ferro_pool::Pool;
 
+use super::catalog::Entry;
 use super::watch::{
-    ArmedPage, ArmedQuery, KEYS, ScanContext, SearchOutcome, SpendCursor, SpendPage, WatchChange,
-    WatchStats,
+    Armed, ArmedPage, ArmedQuery, KEYS, Parents, ScanContext, SearchOutcome, SpendCursor,
+    SpendPage, WatchChange, WatchStats,
 };
 use super::{Builders, LocalStatus, PackageState, PackageStatus, Saved, Sequence};
-use crate::{CallId, Context, Routing, SearchJob, StorageError};
+use crate::{CallId, Context, Routing, SearchJob, StorageError, Submitter, Timestamp};
 
 impl Saved {
     /// Has the scan for spends begin. Call it once, after a start.
@@ -25,6 +26,21 @@ impl Saved {
             self.disarming.begin(id, None, Sequence { routing, ..Sequence::default() });
         }
         self.watcher.handle_call(id, change, routing);
+    }
+
+    /// Takes a call that arms. Its record does not await a saved parent that only the fee keeps out.
+    pub fn handle_arming(
+        &mut self,
+        id: CallId,
+        mut armed: Armed,
+        routing: Option<Routing>,
+        cx: &Context<'_>,
+    ) {
+        // One whose record cannot be read is missing for now.
+        if let Ok(parents) = Parents::among(armed.awaited.clone(), &self.reconciler, cx) {
+            armed.awaited = parents.missing;
+        }
+        self.handle_watch(id, WatchChange::arm(armed), routing);
     }
 
     /// Takes a block that the disk keeps the tip from, and returns the parents in it that armed records await, or that
@@ -69,12 +85,28 @@ impl Saved {
         self.watcher.may_hold(txid, &self.reconciler.records.store)
     }
 
-    pub(super) fn armed_status(
+    /// That of the latest armed record that holds `txid`, unless the `ordinary` one is the same package, or a wallet's
+    /// later one.
+    pub(super) fn later_armed_status(
         &self,
         txid: Txid,
+        ordinary: Option<&LocalStatus>,
         cx: &Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
-        Ok(self.watcher.armed_with(txid, &self.reconciler, cx)?.map(|(armed, timestamp)| {
+        let is_a_wallets = || {
+            let is_wallets =
+                |entry: &Entry| entry.is_wanted() && entry.submitter == Submitter::Wallet;
+            self.reconciler.records.named(txid, is_wallets).next().is_some()
+        };
+        let is_later = |(armed, timestamp): &(Armed, Timestamp)| {
+            ordinary.is_none_or(|LocalStatus { status, .. }| {
+                let is_same = status.txids.len() == armed.shown_txids().len()
+                    && status.txids.iter().all(|txid| armed.txids.contains(txid));
+                (*timestamp > status.timestamp || !is_a_wallets()) && !is_same
+            })
+        };
+        let armed = self.watcher.armed_with(txid, &self.reconciler, cx)?;
+        Ok(armed.filter(is_later).map(|(armed, timestamp)| {
             let status = PackageStatus {
                 state: PackageState::Armed,
                 txids: armed.shown_txids().into(),

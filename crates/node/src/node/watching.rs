@@ -4,7 +4,7 @@ use ferro_saved::ScanContext;
 
 use crate::{
     ArmedPage, ArmedQuery, Arming, CallId, Job, Node, Output, Reply, Routing, SavedReply,
-    SpendCursor, SpendPage, StorageError, WatchChange, WatchStats,
+    SpendCursor, SpendPage, StorageError, WatchStats,
 };
 
 impl Node {
@@ -26,7 +26,9 @@ impl Node {
 
     pub(super) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
         match arming.vet(&self.pool, &self.chain) {
-            Ok(Ok(armed)) => self.saved.handle_watch(id, WatchChange::arm(armed), routing),
+            Ok(Ok(armed)) => {
+                self.drive_saved(|saved, cx| saved.handle_arming(id, armed, routing, cx))
+            }
             Ok(Err(refusal)) => self.reply(id, Reply::Saved(SavedReply::Judged(Err(refusal)))),
             Err(why) => self.reply(id, Reply::Saved(SavedReply::Ladder(Err(why)))),
         }

@@ -12,7 +12,7 @@ use ferro_wire::courier::Priority;
 
 use super::Calls;
 use super::apply::add;
-use super::draft::{body_of, imported_progress, settled_state};
+use super::draft::{ancestors_kept_out, body_of, imported_progress, settled_state};
 use super::effects::Save;
 use super::horizon::rise_above_kin;
 use super::import::{slot_of_kin, take_over};
@@ -20,13 +20,14 @@ use super::relations::{Handle, spenders, value_now};
 use super::survey::Survey;
 use super::witnesses::keep_best;
 use crate::StorageError;
-use crate::ancestors::missing_from;
+use crate::ancestors::{find_tx, missing_from};
 use crate::catalog::{Catalog, Entry};
 use crate::chain_status::{Outlook, RungOutlook};
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState};
 use crate::event::Ending;
 use crate::limits::shed_excess;
+use crate::reached::Reached;
 use crate::reconciler::Reconciler;
 use crate::record::{Fired, Record, RecordKind, Terms, Timestamp};
 use crate::records::Records;
@@ -146,13 +147,17 @@ impl Fired {
         {
             self.fuse.start = fuse.start.clone();
         }
-        let deadline = self.record(timestamp, 0).armed_deadline_height(cx.chain);
-        let deadline = deadline.unwrap_or(self.fuse.counted_from(0, 0));
+        let chain = Reached::of(cx.chain);
+        let deadline = self.record(timestamp, 0).armed_deadline_height(chain.tip().height, &chain);
+        let deadline = deadline.unwrap_or(self.fuse.counted_from(&[], 0));
         let mut record = self.record(timestamp, deadline);
         if is_buried(&record, reconciler, cx) {
             return Ok(Vec::new());
         }
-        record.ancestors = missing_from(&record, |txid| cx.tx_above_tip(txid)).into();
+        let txs = Vec::from_iter(record.submitted_txs().cloned());
+        let kept_out = ancestors_kept_out(&txs, reconciler, cx)?;
+        let source = |txid: &Txid| cx.tx_above_tip(txid).or_else(|| find_tx(&kept_out, txid));
+        record.ancestors = missing_from(&record, source).into();
         keep_best(&mut record, &self.twins, cx);
         shed_excess(&mut record);
         set_priorities(&mut record, cx);

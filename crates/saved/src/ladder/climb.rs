@@ -20,7 +20,7 @@ use crate::disk::progress::Progress;
 use crate::record::Record;
 
 /// Only the top rung will do from this many blocks before the deadline.
-pub(super) const BLOCKS_ON_TOP: u32 = 2;
+pub(crate) const BLOCKS_ON_TOP: u32 = 2;
 /// A pool refills over about this long after a start. Meanwhile its template can lack room that the whole
 /// pool's has, because a large chunk fits for now. A climb cannot be taken back.
 const REFILL: Duration = Duration::from_secs(1);

@@ -40,6 +40,7 @@ use super::scanner::BlockScanner;
 use super::siblings;
 use super::work_queue::{Urgency, WorkQueue};
 use crate::StorageError;
+use deadlines::MovingDeadlines;
 
 /// The records whose signatures are being verified at once. A million imports must not queue ahead of
 /// every call and every peer.
@@ -51,6 +52,7 @@ const MAX_FIRING_CHECKS: usize = 256;
 pub(super) struct Reconciler {
     pub(super) records: Records,
     pub(super) ladders: Ladders,
+    pub(super) moving_deadlines: MovingDeadlines,
     pub(super) work_queue: WorkQueue,
     pub(super) scanner: BlockScanner,
     pub(super) events: Events,
@@ -107,6 +109,7 @@ impl Reconciler {
         } else {
             self.unplaced.remove(&slot);
         }
+        self.moving_deadlines.forget(slot);
         if let Some(climb) = Climb::new(record, record_state.progress) {
             self.ladders.set(slot, climb, self.records.catalog[slot].is_open(), None);
         }
@@ -212,6 +215,7 @@ impl Reconciler {
     pub(super) fn place(&mut self, judged: Judged, is_new: bool, cx: &mut Context<'_>) {
         let Judged { slot, record, mut outlook } = judged;
         self.work_queue.remove(self.records.catalog.rank(slot));
+        let awaits_block = self.update_deadline(slot, &record, cx);
         if self.withhold(slot, is_new, cx) {
             return;
         }
@@ -259,7 +263,7 @@ impl Reconciler {
             // What its relatives pay is part of its feerate.
             blockers.add_clusters_around(&txs, cx.pool);
         }
-        match blockers.is_incomplete {
+        match blockers.is_incomplete || awaits_block {
             true => self.defer(slot, cx.clock.now),
             false => self.work_queue.wait(slot, &blockers),
         }
@@ -523,10 +527,6 @@ impl Reconciler {
         cx: &mut Context<'_>,
     ) -> Blockers {
         let Some(mut climb) = self.ladders.get(slot) else { return Blockers::default() };
-        if let Some(height) = deadlines::armed_deadline(record, climb.deadline_height, cx) {
-            climb.deadline_height = height;
-            self.set_climb(slot, climb, None, cx.chain);
-        }
         if !is_new && self.records.catalog[slot].state == State::Unjudged {
             climb.resume(cx.clock.now);
         }

@@ -1,10 +1,11 @@
 //! Chooses what an armed ladder's deadline is counted from.
 
 use ferro_chain::{ChainView, GENESIS_TXID, Txid};
-use ferro_pool::Pool;
 
 use super::armed::{Armed, Arming, first_open};
-use crate::ancestors::pooled_tx;
+use super::parents::Parents;
+use crate::ancestors::{find_tx, pooled_tx};
+use crate::context::Context;
 use crate::reached::Reached;
 use crate::record::CountStart;
 
@@ -12,10 +13,10 @@ use crate::record::CountStart;
 /// confirm. Otherwise an unconfirmed parent may be only that of a fee coin, and must not put the deadline off.
 pub(super) fn count_start(
     (arming, armed): (&Arming, &Armed),
-    pool: &Pool,
-    chain: &Reached<'_>,
+    present: &Parents,
+    cx: &Context<'_>,
 ) -> CountStart {
-    let (tip_height, had_parents) = (chain.tip().height, armed.awaited.is_empty());
+    let (chain, had_parents) = (Reached::of(cx.chain), armed.awaited.is_empty());
     let mut parents = armed.awaited.clone();
     if had_parents {
         let genesis = arming.coins().map(|coin| coin.txid).find(|txid| *txid == *GENESIS_TXID);
@@ -23,7 +24,8 @@ pub(super) fn count_start(
     }
     let closes_channel = |txid: &Txid| {
         armed.funding.is_some_and(|funding| {
-            let parent = pooled_tx(pool, txid).or_else(|| chain.confirmed_tx(txid, 0));
+            let parent = (pooled_tx(cx.pool, txid).or_else(|| find_tx(&present.kept_out, txid)))
+                .or_else(|| chain.confirmed_tx(txid, 0));
             parent.is_some_and(|tx| tx.outpoints().any(|coin| coin == funding))
         })
     };
@@ -32,14 +34,13 @@ pub(super) fn count_start(
     {
         parents = vec![closing];
     }
-    let spends_genesis = parents.pop_if(|txid| *txid == *GENESIS_TXID).is_some();
-    let heights = parents.iter().map(|txid| chain.confirmed_height(txid).unwrap_or(tip_height));
-    let latest = heights.max().unwrap_or(armed.height);
-    if spends_genesis {
+    if parents == [*GENESIS_TXID] {
         parents.clear();
     }
+    let heights = parents.iter().map(|txid| chain.height_of(txid).unwrap_or(cx.reached_height()));
+    let latest = heights.max().unwrap_or(armed.height);
     let mut least_height = if parents.len() == 1 { 0 } else { latest };
-    let locked_height = locked_height(arming, &**chain);
+    let locked_height = locked_height(arming, &*chain);
     // It was armed for its lock: that had yet to end, or its parents were too old to be meant.
     let is_past =
         latest.saturating_add(armed.ladder.map_or(0, |(_, blocks)| blocks)) <= armed.height;

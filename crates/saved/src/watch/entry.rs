@@ -7,14 +7,14 @@ use std::ops::Range;
 
 use ferro_chain::{ChainView, Txid};
 
-use super::armed::Armed;
 use super::codec::{Codec, codec_of_fields};
+use super::ended::EndedRow;
 use super::row::{Finding, Head, Key, Row, RowId};
 use super::scan::Scan;
 use super::slots::Slot;
 use super::table::{Table, missing, read};
 use crate::disk::Store;
-use crate::{Ending, Event, EventKind, StorageError, Timestamp};
+use crate::{Ending, StorageError, Timestamp};
 
 const PIECE_BYTES: usize = 128 << 10;
 /// A few seconds of removals at any rate. A call that is older than those is sent again by its router.
@@ -54,6 +54,8 @@ pub(super) struct Removals {
     pub abandoned: Vec<(Vec<Txid>, Timestamp)>,
     /// The index of the last entry that had any.
     pub abandoned_at: u64,
+    /// The armed rows whose ends have yet to be told.
+    pub ended: Vec<EndedRow>,
 }
 
 impl Entry {
@@ -161,7 +163,8 @@ impl Entry {
             if let Some((armed, ending)) = row.item.armed().zip(endings.get(&row.serial))
                 && !table.fired.contains(slot)
             {
-                scan.events.push(ended(armed, *ending));
+                let armed = Box::new(armed.clone());
+                removals.ended.push(EndedRow { armed, stamp: row.stamp, ending: *ending });
             }
             // A refill does not say why a row has gone. If it has fired, the log has its record.
             let is_abandoned =
@@ -206,9 +209,4 @@ impl Removals {
         }
         self.judged_at.insert(id, judged_at);
     }
-}
-
-fn ended(armed: &Armed, ending: Ending) -> Event {
-    let children = armed.ladder.map(|_| armed.child_txids().into());
-    Event { txids: armed.shown_txids().into(), children, kind: EventKind::Ended(ending) }
 }

@@ -10,7 +10,7 @@
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`lifting`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
-//! | [`deadline`], [`waking`], [`unapplied`] | Firing and ending armed rows. |
+//! | [`parents`], [`deadline`], [`waking`], [`unapplied`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
 mod adoption;
@@ -20,12 +20,14 @@ mod changes;
 mod codec;
 mod deadline;
 mod draft;
+mod ended;
 mod entry;
 mod export;
 mod lateness;
 mod lifting;
 mod listing;
 mod order;
+mod parents;
 mod request;
 mod row;
 mod salvage;
@@ -49,6 +51,7 @@ use super::context::Context;
 use super::disk::Store;
 use super::reconciler::Reconciler;
 use super::record::{Premise, Record, Submitter};
+use super::records::Records;
 use crate::settings::USUAL_RECORD_BYTES;
 use crate::{CallId, Event, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
 use adoption::{Adoption, Note};
@@ -62,6 +65,7 @@ pub use export::WatchExport;
 pub(super) use export::WatchSnapshot;
 pub(super) use lifting::RowHandle;
 pub use listing::{SpendCursor, SpendPage};
+pub(super) use parents::Parents;
 pub use request::{WatchChange, WatchLimit};
 pub(super) use row::KEYS;
 use row::Key;
@@ -354,17 +358,18 @@ impl Watcher {
         }
     }
 
-    /// Has the armed rows checked that a new record may end, or take the place of.
+    /// Has the armed rows checked that a new record may end, take the place of, or bring a parent of.
     pub fn handle_saved(&mut self, record: &Record) {
         let table = &mut self.table;
-        if table.armed.is_empty() || record.submitter != Submitter::Wallet {
+        if table.armed.is_empty() {
             return;
         }
-        let coins =
-            record.submitted_txs().filter(|_| record.is_of_a_call()).flat_map(Tx::outpoints);
-        let rivals = coins.flat_map(|coin| table.listeners_of(Subject::Coin(coin)));
+        let may_end = record.submitter == Submitter::Wallet && record.is_of_a_call();
+        let coins = record.submitted_txs().filter(|_| may_end).flat_map(Tx::outpoints);
+        let subjects = coins.map(Subject::Coin).chain(record.names().map(Subject::Tx));
+        let listeners = subjects.flat_map(|subject| table.listeners_of(subject));
         let named = record.names().flat_map(|txid| table.index.find(Subject::Tx(txid))).map(Slot);
-        Vec::from_iter(rivals.chain(named)).into_iter().for_each(|slot| table.doubt(slot));
+        Vec::from_iter(listeners.chain(named)).into_iter().for_each(|slot| table.doubt(slot));
     }
 
     pub fn handle_tip_change(&mut self, fork_height: u32, chain: &dyn ChainView) {
@@ -460,11 +465,12 @@ impl Watcher {
         self.scan.search.poll_job(cx.chain)
     }
 
-    pub fn drain_events(&mut self, store: &Store) -> impl Iterator<Item = Event> {
+    pub fn drain_events(&mut self, records: &Records) -> impl Iterator<Item = Event> {
         if !self.scan.arrivals.is_empty() {
-            self.scan.read_arrivals(&mut self.table, store);
+            self.scan.read_arrivals(&mut self.table, &records.store);
         }
-        self.scan.events.drain(..)
+        let ended = self.removals.ended.drain(..).filter_map(|row| row.into_event(records));
+        ended.chain(self.scan.events.drain(..))
     }
 
     pub fn drain_replies(&mut self) -> impl Iterator<Item = (CallId, Reply)> {

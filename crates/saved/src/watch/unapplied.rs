@@ -11,6 +11,7 @@ use ferro_wire::Moment;
 use super::codec::Codec;
 use super::deadline::count_start;
 use super::entry::Entry;
+use super::parents::Parents;
 use super::row::Row;
 use super::slots::Slot;
 use crate::calls::Calls;
@@ -83,13 +84,16 @@ fn fire_if_due(
     reconciler: &mut Reconciler,
     cx: &mut Context<'_>,
 ) -> Option<Standing> {
-    let chain = Reached::of(cx.chain);
-    let armed = row.item.armed().filter(|armed| !armed.lacks_awaited_parent(cx.pool, &*chain))?;
+    let armed = row.item.armed()?;
     let arming = armed.open().ok()?;
-    if !arming.missing_parents(cx.pool, &*chain).is_empty() || arming.lock(&*chain).is_some() {
+    let parents = Parents::of(&arming, reconciler, cx).ok()?;
+    if !parents.missing.is_empty()
+        || parents.is_unjudged
+        || arming.lock(&*Reached::of(cx.chain)).is_some()
+    {
         return None;
     }
-    let start = armed.ladder.map(|_| count_start((&arming, armed), cx.pool, &chain));
+    let start = armed.ladder.map(|_| count_start((&arming, armed), &parents, cx));
     let mut fired = row.fired(armed, arming, row.judged_at + 1);
     fired.fuse.start = start.unwrap_or_default();
     let standing = fired.standing(reconciler, cx).ok()?;

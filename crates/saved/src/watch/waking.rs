@@ -18,6 +18,7 @@ use super::adoption::is_needless;
 use super::armed::Lock;
 use super::codec::Codec;
 use super::deadline::count_start;
+use super::parents::Parents;
 use super::request::{Source, Step, WatchChange};
 use super::row::{BlockId, Finding, Key, Row};
 use super::scan::Scan;
@@ -48,7 +49,7 @@ pub(super) struct Waking {
     round: (Slot, Moment),
     keep_blocks: u32,
     held_until: Moment,
-    /// The ladders that wait for a call which is about to end them, and when they are next checked.
+    /// The rows that wait for a call which is about to end them, or for a parent's reconciliation, and when they are next checked.
     put_off: (BTreeSet<Slot>, Moment),
 }
 
@@ -152,7 +153,7 @@ impl Waking {
         let is_buried = noted_block(slot, &row, &reconciler.records.store)
             .filter(|block| block.height > 0 && block.is_in(cx.chain))
             .is_some_and(|block| self.buried_at(block) <= cx.agreed_height)
-            && !arming.missing_parents(cx.pool, cx.chain).is_empty();
+            && !Parents::of(&arming, reconciler, cx).ok()?.missing.is_empty();
         let fired = row.fired(armed, arming, table.index_of(slot, &row));
         let ending = match fired.standing(reconciler, cx).ok()? {
             _ if is_buried => Some(Ending::Buried),
@@ -192,13 +193,16 @@ impl Waking {
             return Ok(());
         }
         let mut fired = row.fired(armed, arming.clone(), parts.table.index_of(slot, &row));
-        let missing = arming.missing_parents(cx.pool, chain);
-        let is_closed = !missing.is_empty() && self.follow_funding((slot, &row), parts, cx);
+        let parents = Parents::of(&arming, parts.reconciler, cx)?;
+        // Nothing would tell when only its fee begins to keep a saved parent out.
+        let is_awaiting = is_awaiting
+            && armed.awaited.iter().any(|txid| parents.has_no_trace_of(txid, parts.reconciler));
+        let is_closed = !parents.missing.is_empty() && self.follow_funding((slot, &row), parts, cx);
         if !is_closed {
             note((slot, &row), BlockId::at(0, cx.chain), &mut parts.reconciler.records.store);
         }
         // The index does not know a parent that was there at the arming, so no block would tell of its return.
-        let lock = match missing.is_empty() {
+        let lock = match parents.missing.is_empty() {
             true => arming.lock(chain),
             false => Some(Lock::Height(chain.tip().height + 1)),
         };
@@ -206,12 +210,12 @@ impl Waking {
             Some(_) if is_awaiting => {}
             Some(Lock::Height(height)) => _ = self.alarms[0].insert((height, slot)),
             Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
-            None if parts.calls.is_ending(&fired, parts.reconciler, cx) => {
+            None if parents.is_unjudged || parts.calls.is_ending(&fired, parts.reconciler, cx) => {
                 self.put_off.0.insert(slot);
             }
             None => {
                 if armed.ladder.is_some() {
-                    fired.fuse.start = count_start((&arming, armed), cx.pool, &reached);
+                    fired.fuse.start = count_start((&arming, armed), &parents, cx);
                 }
                 parts.calls.fire(fired, parts.reconciler, cx);
                 parts.table.ending.insert(slot);
@@ -219,7 +223,7 @@ impl Waking {
                 return Ok(());
             }
         }
-        let parents = missing.into_iter().map(Subject::Tx);
+        let parents = parents.missing.into_iter().map(Subject::Tx);
         parts.table.listen(slot, parents.chain(arming.coins().map(Subject::Coin)));
         match fired.standing(parts.reconciler, cx)? {
             Standing::Needed | Standing::Parked => return Ok(()),

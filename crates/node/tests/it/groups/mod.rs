@@ -5,6 +5,7 @@ mod climbing;
 mod failed_reads;
 mod firings;
 mod forming;
+mod lagging;
 mod late_calls;
 mod leaps;
 mod resuming;

@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::{GENESIS_TXID, OutPoint, Tx, Txid};
-use ferro_node::{Arming, Call, CallId, Reply, SavedReply, WatchChange};
-use ferro_pool::Pool;
+use ferro_node::{Arming, Call, CallId, Node, Reply, SavedReply, WatchChange};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -159,7 +158,7 @@ impl History {
         let (rig, subject) = (&self.rig, self.setup.subject());
         for host in (subject..rig.hosts.len()).filter(|host| rig.is_running(*host)) {
             let rows = self.armings.rows.iter_mut();
-            for row in rows.filter(|row| row.is_due(rig.node(host).pool(), &self.ledger)) {
+            for row in rows.filter(|row| row.is_due(rig.node(host), &self.ledger)) {
                 row.was_due |= host == subject && !row.is_gone();
                 row.due_at.insert(host);
             }
@@ -178,7 +177,7 @@ impl History {
         };
         let record = Record { presence: Presence::gone(Cause::NeverSaved), ..record };
         let mut awaited = Vec::from_iter(outside_parents(&record.rungs[0].members));
-        awaited.retain(|txid| !exists(txid, self.node().pool(), &self.ledger));
+        awaited.retain(|txid| !exists(txid, self.node(), &self.ledger));
         self.tell(|history| {
             let blocks = arming.ladder.as_ref().map(|ladder| ladder.1);
             format!("  arm {}, blocks {blocks:?}", record.describe(&history.catalog))
@@ -284,17 +283,17 @@ impl Row {
         self.presence = if lasts { Presence::InDoubt } else { Presence::Unknown };
     }
 
-    /// Whether its parents are pooled or confirmed, and its locks have ended.
-    pub fn is_due(&self, pool: &Pool, ledger: &Ledger) -> bool {
-        self.is_due_with(&[], pool, ledger)
+    /// Whether its parents are pooled, kept out or confirmed, and its locks have ended.
+    pub fn is_due(&self, node: &Node, ledger: &Ledger) -> bool {
+        self.is_due_with(&[], node, ledger)
     }
 
     /// The same, if the pool had `more`.
-    pub fn is_due_with(&self, more: &[Tx], pool: &Pool, ledger: &Ledger) -> bool {
+    pub fn is_due_with(&self, more: &[Tx], node: &Node, ledger: &Ledger) -> bool {
         let is_ready = |(coin, sequence): (OutPoint, u32)| match sequence {
             _ if coin.txid == *GENESIS_TXID || self.record.holds(&coin.txid) => true,
             1 => ledger.confirmed_height(&coin.txid).is_some(),
-            _ => exists(&coin.txid, pool, ledger) || more.iter().any(|tx| tx.txid() == coin.txid),
+            _ => exists(&coin.txid, node, ledger) || more.iter().any(|tx| tx.txid() == coin.txid),
         };
         self.record.rungs[0].members.iter().all(|tx| {
             tx.lock_time() <= ledger.height() && tx.outpoints().zip(tx.sequences()).all(is_ready)
@@ -307,6 +306,7 @@ pub fn outside_parents(txs: &[Tx]) -> impl Iterator<Item = Txid> {
     parents.filter(|txid| *txid != *GENESIS_TXID && txs.iter().all(|tx| tx.txid() != *txid))
 }
 
-fn exists(txid: &Txid, pool: &Pool, ledger: &Ledger) -> bool {
-    pool.contains(txid) || ledger.confirmed_height(txid).is_some()
+fn exists(txid: &Txid, node: &Node, ledger: &Ledger) -> bool {
+    node.unconfirmed_txs()(*txid).is_ok_and(|tx| tx.is_some())
+        || ledger.confirmed_height(txid).is_some()
 }

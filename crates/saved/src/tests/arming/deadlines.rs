@@ -78,3 +78,18 @@ fn a_count_does_not_end_within_the_delay_of_the_ladder_s_own_parent() {
         assert_eq!(rig.deadline(), deadline);
     }
 }
+
+#[test]
+fn a_ladder_that_cannot_climb_follows_its_unconfirmed_parent() {
+    let mut rig = rig();
+    let ladder = Some((vec![justice(1_000).build()], 50));
+    rig.arm(Arming { txs: Vec::new(), ladder, funding: None });
+    assert!(rig.relay(&[&cheat()]));
+    rig.settle();
+    for (block, deadline) in [(&[][..], 52), (&[], 53), (&[&cheat()], 53), (&[], 53)] {
+        rig.mine(block);
+        assert_eq!(rig.deadline(), deadline);
+    }
+    rig.reorganize(2, &[vec![], vec![], vec![]]);
+    assert_eq!(rig.deadline(), 56);
+}

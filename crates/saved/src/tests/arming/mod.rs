@@ -6,9 +6,11 @@ mod forks;
 mod lifts;
 mod losses;
 mod orders;
+mod parents;
 mod repeats;
 mod restoring;
 mod stamps;
+mod telling;
 
 use super::calls::lone;
 use super::copies::rig;
@@ -70,7 +72,11 @@ impl Rig {
     }
 
     fn arm(&mut self, arming: Arming) {
-        self.change(self.arming(arming));
+        let armed = arming.vet(&self.pool, &self.chain).unwrap().unwrap();
+        self.with(|saved, cx| saved.handle_arming(CallId(0), armed, None, cx));
+        let reply = self.reply(CallId(0));
+        assert!(matches!(reply, Reply::Watching(Ok(_))), "{reply:?}");
+        self.finish();
     }
 
     /// Waits until what has fired is committed, and its row has gone.

@@ -22,7 +22,7 @@ impl History {
         let has_evicted = changes.any(|pair| pair[1].floor.cmp_rate(pair[0].floor).is_gt());
         let passers = has_evicted.then(|| self.span.arrivals.concat());
         for row in &mut rows {
-            let was_due = |more: &Vec<Tx>| row.is_due_with(more, self.node().pool(), &self.ledger);
+            let was_due = |more: &Vec<Tx>| row.is_due_with(more, self.node(), &self.ledger);
             row.was_due |= !row.is_gone() && passers.as_ref().is_some_and(was_due);
             if std::mem::take(&mut row.is_restored) && self.may_be_forgotten(row) {
                 row.doubt(if self.has_disk_recovered() {
@@ -99,15 +99,13 @@ impl History {
         let start =
             start.map(|it| self.ledger.confirmed_height(&it).unwrap_or(self.ledger.height() + 1));
         let deadline = start.zip(own_blocks).map(|(start, blocks)| start + blocks);
-        let is_wrong = |(deadline, climb): (u32, Climb)| {
-            climb.deadline_height != deadline && !self.may_lag(row)
-        };
+        let is_wrong = |(deadline, climb): (u32, Climb)| climb.deadline_height != deadline;
         Some(match blocks {
             Some(_) if row.is_gone() => "an armed record is back",
             Some(blocks) if row.counts_from.is_some() && is_owed && blocks != own_blocks => {
                 "an armed ladder has the wrong blocks"
             }
-            Some(_) if is_owed && !is_saved && row.is_due(self.node().pool(), &self.ledger) => {
+            Some(_) if is_owed && !is_saved && row.is_due(self.node(), &self.ledger) => {
                 "an armed record does not fire"
             }
             None if is_owed && !(row.was_due && is_saved) => "an armed record is lost",
@@ -116,14 +114,6 @@ impl History {
             }
             _ => return None,
         })
-    }
-
-    /// Until its parent confirms, a ladder that cannot climb need not move its deadline with the tip.
-    fn may_lag(&self, row: &Row) -> bool {
-        let record = self.record_of(row);
-        let can_climb =
-            record.shown(self.node().pool()).is_some_and(|at| at + 1 < record.rungs.len());
-        !can_climb && row.counts_from.is_some_and(|it| self.ledger.confirmed_height(&it).is_none())
     }
 
     fn check_watches(&self) -> Result<(), Violation> {

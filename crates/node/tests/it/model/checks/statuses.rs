@@ -51,8 +51,10 @@ impl History {
             {
                 Ok(())
             }
-            (None, Some(status))
-                if status.state == PackageState::Armed && rows.clone().count() > 0 =>
+            (latest, Some(status))
+                if status.state == PackageState::Armed
+                    && rows.clone().count() > 0
+                    && latest.is_none_or(|record| record.timestamp < status.timestamp.0) =>
             {
                 Ok(())
             }
