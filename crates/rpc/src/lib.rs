@@ -15,6 +15,7 @@ pub mod envelope;
 pub mod error;
 pub mod events;
 pub mod files;
+mod half_close;
 mod handshakes;
 pub mod info;
 pub mod limit;

@@ -238,6 +238,11 @@ impl HttpClient {
         !is_being_served && turn_end <= Instant::now()
     }
 
+    /// Whether its request waits only for the server's work, and no newcomer needs its place.
+    pub(crate) fn is_served_in_its_turn(&self) -> bool {
+        self.state().is_being_served && !self.asked_to_leave.is_cancelled()
+    }
+
     pub(crate) async fn until_overdue(&self) {
         while !self.is_overdue() {
             sleep(LOOKING_PERIOD).await;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
@@ -30,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 use crate::accept_queue::AcceptQueue;
 use crate::auth::{Access, Authenticator, Role};
 use crate::files::{room_for_clients, room_for_strangers};
+use crate::half_close::{Exchange, HalfOpen};
 use crate::handshakes::{self, Stream};
 use crate::limit::{CLIENT, HttpClient, Limit, Permit, may_go_on};
 use crate::roles::Denial;
@@ -123,11 +124,14 @@ pub async fn serve<C, F>(
             let caller = Arc::new(strangers.enter(address));
             let (respond, context, asker) = (respond.clone(), C::default(), caller.clone());
             let (slot, served) = (Arc::new(slot), client.clone());
-            let held = slot.clone();
+            let exchange = Arc::<Exchange>::default();
+            let (held, answered) = (slot.clone(), exchange.clone());
             let service = service_fn(move |request| {
                 served.begin_turn();
+                answered.begin();
                 let response = respond(&asker, &context, request);
-                finish(response, asker.clone(), held.clone(), served.clone()).boxed()
+                finish(response, asker.clone(), held.clone(), served.clone(), answered.clone())
+                    .boxed()
             });
             let stream = Impatient::new(stream, IDLE_TIMEOUT, budget.clone());
             let opening = handshakes::open(stream, certificate.clone());
@@ -139,6 +143,7 @@ pub async fn serve<C, F>(
                     _ = stopping.run_until_cancelled(caller.overstayed_handshake()) => None,
                 };
                 let Some(stream) = stream else { return };
+                let stream = HalfOpen::new(stream, exchange, client.clone());
                 let connection = http.serve_connection(TokioIo::new(stream), service);
                 attend(connection, caller, slot, client, stopping).await;
             }));
@@ -178,7 +183,7 @@ fn responder<C: Clone, F: Future<Output = Response> + Send + 'static>(
 
 /// Serves one connection until it ends, or must go.
 async fn attend<S>(
-    mut connection: http1::Connection<TokioIo<Stream>, S>,
+    mut connection: http1::Connection<TokioIo<HalfOpen<Stream>>, S>,
     caller: Arc<Caller>,
     _slot: Arc<Permit>,
     client: HttpClient,
@@ -191,7 +196,7 @@ async fn attend<S>(
         biased;
         end = &mut connection => {
             if caller.was_refused() || end.is_err_and(|error| error.is_parse()) {
-                let stream = connection.into_parts().io.into_inner();
+                let stream = connection.into_parts().io.into_inner().stream;
                 tokio::select! {
                     () = linger(stream) => {}
                     _ = caller.overstayed() => {}
@@ -213,7 +218,7 @@ async fn attend<S>(
         }
     };
     if is_silent && !stopping.is_cancelled() {
-        let mut stream = connection.into_parts().io.into_inner();
+        let mut stream = connection.into_parts().io.into_inner().stream;
         _ = unconstrained(stream.write_all(NO_REQUEST)).now_or_never();
     }
 }
@@ -244,13 +249,20 @@ async fn finish(
     caller: Arc<Caller>,
     slot: Arc<Permit>,
     client: HttpClient,
+    exchange: Arc<Exchange>,
 ) -> Result<Response, Infallible> {
     let mut response = response.await;
     client.begin_turn();
     // 408 makes way for another client, who must not wait for the rest of this request.
     let status = response.status();
     caller.note_answer(status.is_client_error() && status != StatusCode::REQUEST_TIMEOUT);
-    if !caller.is_admitted() || slot.is_in_the_way() || may_go_on().is_err() {
+    let is_endless =
+        response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "text/event-stream");
+    if exchange.finish(is_endless)
+        || !caller.is_admitted()
+        || slot.is_in_the_way()
+        || may_go_on().is_err()
+    {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
@@ -294,6 +306,11 @@ mod tests {
                 Some("work") => {
                     read.then(|_| sleep(TURN * 2)).map(|()| StatusCode::OK).await.into_response()
                 }
+                Some("report") => read
+                    .then(|_| sleep(TURN / 10))
+                    .map(|()| vec![1; LONG_REPLY_BYTES])
+                    .await
+                    .into_response(),
                 Some("upload") => read.await.into_response(),
                 Some("never") => pending().await,
                 Some("long") => vec![1; LONG_REPLY_BYTES].into_response(),
@@ -356,6 +373,18 @@ mod tests {
             let mut stream = TcpStream::connect(address).await.unwrap();
             stream.write_all(request.as_bytes()).await.unwrap();
             assert!(answer(&mut stream).await.starts_with(&format!("HTTP/1.1 {status}")));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_that_stops_sending_gets_its_answer_and_keeps_no_poll_or_upload() {
+        let address = start();
+        for (query, is_answered) in [("report", true), ("poll", false), ("upload", false)] {
+            let (mut stream, mut reply) = (ask(address, query), Vec::new());
+            stream.shutdown().await.unwrap();
+            timeout(TURN * 6, stream.read_to_end(&mut reply)).await.unwrap().unwrap();
+            assert_eq!(reply.starts_with(b"HTTP/1.1 200"), is_answered, "{query}");
+            assert_eq!(reply.len() > LONG_REPLY_BYTES, is_answered, "{query}");
         }
     }
 

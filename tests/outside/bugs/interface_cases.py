@@ -305,5 +305,28 @@ def forgotten_output_is_not_shown_without_a_spender():
         promise(not denies_spend(relay), "a node that is still fetching old blocks says that nothing spends a spent output")
 
 
+def post(port, method, *params, half_close=False):
+    """One call on a socket of its own. Returns the bytes of the reply."""
+    body = json.dumps({"id": 1, "method": method, "params": params}).encode()
+    with socket.create_connection(("127.0.0.1", port), timeout=10) as link, suppress(ConnectionError):
+        link.sendall(b"POST / HTTP/1.1\r\nHost: node\r\nConnection: close\r\nAuthorization: Basic " + base64.b64encode(b"user:password")
+                     + b"\r\nContent-Length: %d\r\n\r\n" % len(body) + body)
+        if half_close:
+            link.shutdown(socket.SHUT_WR)
+        return link.makefile("rb").read()
+    return b""
+
+
+@case
+def call_is_answered_after_its_client_has_stopped_sending():
+    with Net(relays=1) as (builder, relay):
+        builder.start().reaches(0), relay.start(addnode=[builder]).reaches(0)
+        first, *others = [Tx([coin(n)], 1_000) for n in range(6)]
+        need(first.txid.encode() in post(relay.rpc_port, "sendrawtransaction", first.hex), "control: an open socket got no reply")
+        silent = [it for it in others if it.txid.encode() not in post(relay.rpc_port, "sendrawtransaction", it.hex, half_close=True)]
+        time.sleep(0.5)
+        promise(not silent, f"{len(silent)} of 5 calls got no reply, and {sum(map(relay.holds, silent))} of those were carried out")
+
+
 if __name__ == "__main__":
     run_cases()
