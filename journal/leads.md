@@ -19,7 +19,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 ## Read only
 
 - A first submission while a heavy twin is confirmed saves the heavy witness.
-- Strangers' submissions share one line with wallets' `sendrawtransaction`, and one that hangs up gives back its place while its call stays queued.
 - During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
 
 ## Found since 063c7cb4

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ferro_node::{Call, Input, Node, Reply};
 use ferro_relay::scheduler::Work;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::Gauges;
 
@@ -49,7 +49,7 @@ impl Requests {
     /// A question is dropped if its client has gone, or hanging up would be a way to ask without bound.
     pub(crate) fn take(&mut self, work: Work) -> Option<Request> {
         self.0[work as usize].try_recv().ok().filter(|request| match request {
-            Request::Call(_, caller) if QUESTIONS.contains(&work) => !caller.is_closed(),
+            Request::Call(_, caller) if QUESTIONS.contains(&work) => !caller.answer.is_closed(),
             _ => true,
         })
     }
@@ -71,11 +71,18 @@ pub(crate) enum Haste {
 
 pub(crate) enum Request {
     Read(Reader),
-    Call(Call, oneshot::Sender<Reply>),
+    Call(Call, Caller),
     /// A job or a write has finished.
     Input(Input),
     Stop,
     Restart,
+}
+
+/// Whoever awaits a call's reply.
+pub(crate) struct Caller {
+    pub answer: oneshot::Sender<Reply>,
+    /// A submission keeps these until its reply, or hanging up would be a way to submit without bound.
+    _places: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 type Reader = Box<dyn FnOnce(&Node, Gauges<'_>) + Send>;
@@ -137,7 +144,7 @@ impl NodeHandle {
     /// one for questions.
     pub fn call(&self, call: Call) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
-        self.queue(self.work, Request::Call(call, answer));
+        self.queue(self.work, Request::Call(call, Caller { answer, _places: None }));
         async { answered.await.map_err(|_| Stopped) }
     }
 
@@ -146,10 +153,14 @@ impl NodeHandle {
         &self,
         call: Call,
         haste: Haste,
+        places: Option<Arc<OwnedSemaphorePermit>>,
     ) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
         let work = if haste == Haste::Rescue { Work::Rescues } else { PAYMENTS };
-        drop(self.queues[work as usize].send(Request::Call(call, answer)));
+        drop(
+            self.queues[work as usize]
+                .send(Request::Call(call, Caller { answer, _places: places })),
+        );
         if haste == Haste::Payment {
             self.set_gathering(false);
         }
@@ -229,7 +240,7 @@ mod tests {
             let asking = node.in_class(work);
             drop(asking.call(Call::ReadBarrier));
             let _waiting = (asking.call(Call::ReadBarrier), asking.read(|_| ()));
-            drop(asking.submit(Call::MarkComplete, Haste::Rescue));
+            drop(asking.submit(Call::MarkComplete, Haste::Rescue, None));
             let first = requests.take(Work::Rescues);
             assert!(matches!(first, Some(Request::Call(Call::MarkComplete, _))));
             assert_eq!([(); 3].map(|()| requests.take(work).is_some()), [false, true, true]);

@@ -13,19 +13,18 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
-use ferro_node::{CallId, Input, Node, Output, Reply, Write};
+use ferro_node::{CallId, Input, Node, Output, Write};
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_transport::{Event, Links, Stopwatch};
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
-use tokio::sync::oneshot;
 use tracing::debug;
 
 use crate::NodeHandle;
 use crate::gauges::{Gauges, TurnTimes};
 use crate::group_log::GroupLog;
-use crate::handle::{PAYMENTS, QUESTIONS, Request, Requests};
+use crate::handle::{Caller, PAYMENTS, QUESTIONS, Request, Requests};
 use crate::headroom::Headroom;
 use crate::holding::Holding;
 use crate::hosts::Hosts;
@@ -63,7 +62,7 @@ pub(crate) struct MainLoop {
     events: EventLog,
     handle: NodeHandle,
     requests: Requests,
-    callers: HashMap<CallId, oneshot::Sender<Reply>>,
+    callers: HashMap<CallId, Caller>,
     calls_made: u64,
     /// Reads and calls that wait for the node to be ready again, and until when any do.
     held: VecDeque<Request>,
@@ -430,7 +429,7 @@ impl MainLoop {
                 }
                 Output::Reply(id, reply) => {
                     if let Some(caller) = self.callers.remove(&id) {
-                        drop(caller.send(reply));
+                        drop(caller.answer.send(reply));
                     }
                 }
                 Output::Job(job) => {

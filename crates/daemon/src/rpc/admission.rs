@@ -1,21 +1,26 @@
 //! Makes clients wait outside when they send more than the node can take.
 //!
-//! The main loop and the disk serve calls in order. So only a few are let in at once, and payments
-//! wait in one line and packages in another: a flood of payments can put only those few in front of
-//! a rescue.
+//! The main loop and the disk serve calls in order. So only a few are let in at once, and payments,
+//! packages and strangers' calls each wait in a line of their own: a flood of one kind can put only
+//! those few in front of another.
+
+use std::sync::Arc;
 
 use ferro_node::Call;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The submissions of one lane that may be inside the node. They are ten to twenty milliseconds of
 /// work, and enough to share a slow disk's syncs.
 const PLACES: usize = 1_024;
+/// Strangers' calls share the main loop's queue with wallets' payments, and each may be a whole package.
+const STRANGERS_PLACES: usize = 256;
 
 /// The line that a submission waits in.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Lane {
     Payments,
     Packages,
+    Strangers,
     Watches,
     /// Neighbours of one lane are handed over together, and these must not overtake those before them.
     Unwatches,
@@ -28,36 +33,49 @@ impl Lane {
             // A refill must not take the places of rescues.
             Call::Import(_) | Call::ImportAncestor(_) => Self::Payments,
             Call::Routed(_, call) => Self::of(call),
-            // Nor must strangers.
-            Call::FromStranger(_) => Self::Payments,
+            Call::FromStranger(_) => Self::Strangers,
             Call::Watch(change) if change.is_removal() => Self::Unwatches,
             Call::Watch(_) | Call::Arm(_) => Self::Watches,
             _ => Self::Packages,
         }
     }
+
+    /// Whether its calls are served with gossip's transactions, and not with rescues.
+    pub(super) fn is_unhurried(self) -> bool {
+        matches!(self, Self::Payments | Self::Strangers)
+    }
+
+    fn places(self) -> usize {
+        if self == Self::Strangers { STRANGERS_PLACES } else { PLACES }
+    }
 }
 
 pub(super) struct Admission {
-    lanes: [Semaphore; 4],
+    lanes: [Arc<Semaphore>; 5],
 }
 
 impl Admission {
     pub(super) fn new() -> Self {
-        Self { lanes: std::array::from_fn(|_| Semaphore::new(PLACES)) }
+        let lanes =
+            [Lane::Payments, Lane::Packages, Lane::Strangers, Lane::Watches, Lane::Unwatches];
+        Self { lanes: lanes.map(|lane| Semaphore::new(lane.places()).into()) }
     }
 
-    /// Waits, first come first served, for `count` places. Keep them until the replies have come.
-    pub(super) async fn enter(&self, lane: Lane, count: usize) -> SemaphorePermit<'_> {
-        let places = self.lanes[lane as usize].acquire_many(count.min(PLACES) as u32);
-        places.await.expect("it is never closed")
+    /// Waits, first come first served, for `count` places. The calls take them along into the node.
+    pub(super) async fn enter(&self, lane: Lane, count: usize) -> Arc<OwnedSemaphorePermit> {
+        let count = count.min(lane.places()) as u32;
+        let places = self.lanes[lane as usize].clone().acquire_many_owned(count);
+        places.await.expect("it is never closed").into()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use ferro_node::Submission;
     use futures_util::FutureExt;
 
     use super::*;
+    use crate::handle::{Haste, NodeHandle, PAYMENTS};
 
     #[test]
     fn a_package_does_not_wait_behind_payments() {
@@ -68,5 +86,26 @@ mod tests {
         assert!(admission.enter(Lane::Packages, 1).now_or_never().is_some());
         drop(inside);
         assert!(waiting.now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_wallets_payment_does_not_wait_behind_strangers() {
+        let payment =
+            || Call::Submit(Submission { txs: Vec::new(), max_feerate: None, by_courier: false });
+        let (admission, lane) = (Admission::new(), Lane::of(&Call::FromStranger(payment().into())));
+        let _inside = admission.enter(lane, PLACES).now_or_never().unwrap();
+        assert!(admission.enter(lane, 1).now_or_never().is_none());
+        assert!(admission.enter(Lane::of(&payment()), PLACES).now_or_never().is_some());
+    }
+
+    #[test]
+    fn a_call_keeps_its_place_after_its_client_has_gone() {
+        let (admission, (node, mut requests)) = (Admission::new(), NodeHandle::new());
+        let places = admission.enter(Lane::Strangers, PLACES).now_or_never().unwrap();
+        drop(node.submit(Call::MarkComplete, Haste::Payment, Some(places)));
+        let call = requests.take(PAYMENTS).unwrap();
+        assert!(admission.enter(Lane::Strangers, 1).now_or_never().is_none());
+        drop(call);
+        assert!(admission.enter(Lane::Strangers, 1).now_or_never().is_some());
     }
 }

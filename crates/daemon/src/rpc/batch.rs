@@ -75,7 +75,7 @@ pub(super) async fn run(
     backend.give_way().await;
     let (mut replies, plans) = if is_short { decode() } else { on_worker(decode).await };
     let is_lone_payment =
-        matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call) == Lane::Payments);
+        matches!(&plans[..], [Plan::Submit(call, _)] if Lane::of(call).is_unhurried());
     let caller = (is_lone_payment && may_wait && !is_routed)
         .then(|| backend.coalescer.join(backend.node.turn_gap()));
     let waits = caller.as_ref().is_some_and(|caller| caller.waits);
@@ -237,21 +237,23 @@ async fn submit_together(
     {
         calls.push((call, finish));
     }
-    let _places = backend.admission.enter(lane, calls.len()).await;
+    let places = backend.admission.enter(lane, calls.len()).await;
     let admitted_at = Instant::now();
     let batch = (calls.len() > 1).then(|| BatchId(BATCHES.fetch_add(1, Relaxed)));
     let in_order = |call| match batch {
         Some(batch) => Call::Batched(batch, Box::new(call)),
         None => call,
     };
-    let haste = match lane {
-        Lane::Payments if may_wait => Haste::Gathered,
-        Lane::Payments => Haste::Payment,
-        _ => Haste::Rescue,
+    let haste = match lane.is_unhurried() {
+        true if may_wait => Haste::Gathered,
+        true => Haste::Payment,
+        false => Haste::Rescue,
     };
     let pending: Vec<_> = calls
         .into_iter()
-        .map(|(call, finish)| (backend.node.submit(in_order(call), haste), finish))
+        .map(|(call, finish)| {
+            (backend.node.submit(in_order(call), haste, Some(places.clone())), finish)
+        })
         .collect();
     let mut outcomes = Vec::with_capacity(pending.len());
     // The last is answered last. Waiting for it first spares the main loop waking this thread for each.
