@@ -352,6 +352,12 @@ impl Node {
     /// Freezes the original process.
     pub fn pause(&self) {
         kill_process(self.pid(), Signal::STOP).unwrap();
+        // The signal goes to one thread, and the others work on until that one gets a core.
+        until("every thread to stop", || {
+            let threads = fs::read_dir(format!("/proc/{}/task", self.entry.pid)).unwrap().flatten();
+            let mut states = threads.flat_map(|it| fs::read_to_string(it.path().join("status")));
+            states.all(|status| status.contains("State:\tT"))
+        });
     }
 
     pub fn resume(&self) {
