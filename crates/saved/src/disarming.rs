@@ -192,13 +192,16 @@ impl Saved {
                 calls.await_members(id, after, cx);
                 continue;
             }
-            if let Some(row) = watcher.take_disarmed(id).pop() {
+            let row = watcher.take_disarmed(id).pop();
+            // With a route, it is saved although it finds no record. An earlier call may have taken its rows.
+            if call.is_of_channel || row.is_some() {
+                call.sequence.routing.get_or_insert(Routing { after, is_parked: false });
+            }
+            if let Some(row) = row {
                 call.txids = vec![row];
             }
             let txids = call.txids.split_off(call.txids.len().saturating_sub(TOMBSTONES_AT_ONCE));
             (call.stage, call.reply) = (Stage::Tombstones { unanswered: txids.len() }, None);
-            // With a route, it is saved although it finds no record.
-            call.sequence.routing.get_or_insert(Routing { after, is_parked: false });
             call.sequence.is_free = true;
             for (txid, premise) in txids {
                 call.sequence.premise = premise.map(Box::new);

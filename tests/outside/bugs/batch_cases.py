@@ -115,5 +115,29 @@ def ladder_that_was_just_armed_does_not_outbid_its_bump():
     promise(set(paid) == {3_000}, f"eight bumps of 3000 sat were acknowledged, and the builder holds {paid}")
 
 
+@case
+def ladder_that_was_armed_through_another_gateway_does_not_outbid_its_bump():
+    """spec.md §6: a group "answers as one node with one disk would". A gateway hears of the others' entries every 50 ms."""
+    def fees(pause_s):
+        with Group() as group:
+            other, stories = group.new_gateway(), []
+            group.settled()
+            for k in range(8):
+                parent = Tx([coin(k)], 1_000)
+                rungs, bump = rungs_of(parent.out(0)), Tx([parent.out(0)], 3_000, outputs=2)
+                saved(other.armladder([], hexes(rungs), 5))
+                time.sleep(pause_s)
+                group.gateway.accept(parent, bump)
+                stories.append((parent, [bump, *rungs]))
+            time.sleep(1)
+            group.block(*(parent for parent, _ in stories))
+            empty_blocks(group.builder, 4, group.gateway)
+            time.sleep(2)
+            return [fee_at(group.builder, rivals) for _, rivals in stories]
+    need(set(fees(0.5)) == {3_000}, "the control paid a rung")
+    paid = fees(0)
+    promise(set(paid) == {3_000}, f"eight bumps of 3000 sat were acknowledged, and the builder holds {paid}")
+
+
 if __name__ == "__main__":
     run_cases()

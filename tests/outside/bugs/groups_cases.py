@@ -18,6 +18,7 @@ class Wire:
     def __init__(self, node, target, delay=0.0):
         self.id, self.port, self.target, self.delay = node.id, free_port(), target, delay
         self.is_cut = self.is_closed = False
+        self.is_deaf = False  # holds only what goes to the port
         self.close_delay = 0.02
         self.bytes_per_s = None  # of each connection, each way
         self.opened = self.holds_upto = 0  # connections are numbered from 1
@@ -44,7 +45,7 @@ class Wire:
                 for source, sink in (near, far), (far, near):
                     sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                     line = queue.Queue()
-                    spawn(self._read, source, line), spawn(self._write, sink, line, self.opened)
+                    spawn(self._read, source, line), spawn(self._write, sink, line, self.opened, sink is far)
 
     def _read(self, source, line):
         with suppress(OSError):
@@ -52,12 +53,13 @@ class Wire:
                 line.put((time.monotonic(), data))
         line.put((time.monotonic(), b""))
 
-    def _write(self, sink, line, number):
+    def _write(self, sink, line, number, is_to_port):
         free_at = 0
         with suppress(OSError):
             while True:
                 sent, data = line.get()
-                while not self.is_closed and (self.is_cut or number <= self.holds_upto or time.monotonic() < sent + self.delay):
+                while not self.is_closed and (self.is_cut or self.is_deaf and is_to_port or number <= self.holds_upto
+                                              or time.monotonic() < sent + self.delay):
                     time.sleep(0.002)
                 if self.is_closed or not data:
                     break

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use ferro_chain::Txid;
 use ferro_wire::Moment;
 
+use super::armed::Arming;
 use super::codec::Codec;
 use super::draft::{PendingEntry, Quota};
 use super::entry::{Entry, Removals, Replaced};
@@ -150,10 +151,15 @@ impl Changes {
             return;
         }
         let armed = entry.rows.iter().filter_map(|(_, row)| row.as_ref()?.item.armed());
-        let txids = armed.flat_map(|armed| &armed.txids).copied().collect();
+        let txids = armed.clone().flat_map(|armed| &armed.txids).copied().collect();
         let way = match &mut cx.log {
             // Even an empty entry is logged: a leader that has been replaced would answer from the past.
             Some(log) => {
+                for armed in armed.filter(|_| calls[0].change.source == Source::Call) {
+                    let arming = armed.awaited.is_empty().then(|| armed.open().ok()).flatten();
+                    let coins = arming.iter().flat_map(Arming::coins);
+                    line.note_arming(entry.judged_at, &armed.awaited, coins);
+                }
                 let bytes = entry.shifted(-i64::from(table.own.end.0)).encode();
                 let until = cx.clock.now + patience_for(&bytes);
                 let Some(index) = log.propose(bytes.clone()) else {

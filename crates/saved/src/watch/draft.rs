@@ -45,6 +45,7 @@ pub(super) struct PendingEntry<'a> {
     /// Where its calls come from, and whether they remove.
     class: Option<(Source, bool)>,
     added: BTreeSet<RowId>,
+    ended: BTreeSet<Slot>,
     watched: usize,
     armed_bytes: u64,
     room: u64,
@@ -108,6 +109,7 @@ impl<'a> PendingEntry<'a> {
             gaps: Box::new(table.slots.gaps(table.own.end.max(table.floor))),
             class: None,
             added: BTreeSet::new(),
+            ended: BTreeSet::new(),
             watched: table.watched_count(),
             armed_bytes: table.armed_bytes,
             room: ROWS_PER_ENTRY,
@@ -334,7 +336,8 @@ impl<'a> PendingEntry<'a> {
         };
         rows.retain(|(slot, row)| {
             let is_below = stamp.is_none_or(|stamp| row.stamp <= stamp);
-            is_below && removal.covers(&row.item) && !self.table.is_own(*slot)
+            let is_here = !self.table.is_own(*slot) && !self.ended.contains(slot);
+            is_below && is_here && removal.covers(&row.item)
         });
         // A tombstone is as large as its watch, so it would give a full disk nothing back. A watch that returns
         // sends nothing. A group must have it, for its other members' disks.
@@ -370,6 +373,7 @@ impl<'a> PendingEntry<'a> {
     }
 
     fn end(&mut self, slot: Slot, serial: u64, ending: Option<Ending>) {
+        self.ended.insert(slot);
         self.entry.rows.push((slot, None));
         self.entry.endings.extend(ending.map(|ending| (serial, ending)));
     }

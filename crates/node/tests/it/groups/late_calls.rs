@@ -65,3 +65,21 @@ fn a_late_arming_does_not_pass_an_abandonment_that_is_being_committed() {
         assert_eq!(group.state(leader, &justice), None, "{late_ms}");
     }
 }
+
+#[test]
+fn a_bump_is_void_until_its_router_has_heard_of_the_arming() {
+    let (mut group, cheat) = (Group::new(27), spend(Utxo::genesis(1), 500));
+    let (rungs, bump) = (rungs_on(&Utxo::of(&cheat, 0)), spend(Utxo::of(&cheat, 0), 3_000));
+    let mut after = group.rig.node(group.roles()[0]).committed();
+    group.arm(Arming { txs: Vec::new(), ladder: Some((rungs, 2)), funding: None });
+    let txs = vec![cheat.clone(), bump.clone()];
+    let call = || Submission { txs: txs.clone(), max_feerate: None, by_courier: true };
+    let routed =
+        |after| Call::Routed(Routing { after, is_parked: false }, Call::Submit(call()).into());
+    while let SavedReply::Void { committed, .. } = group.call_leader(routed(after)) {
+        assert!(std::mem::replace(&mut after, committed) < committed);
+    }
+    group.mine(vec![cheat]);
+    group.run_ms(5_000);
+    assert_eq!(group.shown(&[bump]), Some(0));
+}

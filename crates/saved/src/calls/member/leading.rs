@@ -30,7 +30,7 @@ use crate::disk::format::{Body, Serial};
 use crate::log::patience_for;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
-use crate::{CallId, Reply};
+use crate::{CallId, Reply, Routing, Submitter};
 
 /// How long a call that logs nothing waits for a majority.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -195,6 +195,14 @@ impl Calls {
             }
         };
         let record = &draft.body.record;
+        let committed = reconciler.records.highest_index();
+        if let Some(Routing { after, .. }) = call.position.routing
+            && call.submitter == Submitter::Wallet
+            && !is_for_the_log
+            && self.member.armings.has_missed((record, after), committed)
+        {
+            return Err(Reply::Void { committed, has_ended: false }.into());
+        }
         let coins = || record.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
         let is_for_now = record.fuse.is_none() && !call.position.is_parked();
         if is_for_now && self.log_firings(coins(), reconciler, cx) {

@@ -6,6 +6,7 @@
 //! | [`entry`] | What an entry is. |
 //! | [`leading`] | Judges calls and notes, and holds their replies. |
 //! | [`proposed`] | Finds the proposals that bear on a call or a firing. |
+//! | [`armings`] | Voids a bump whose router has yet to hear of the arming. |
 //! | [`climbing`] | Logs a climb once no call is on its way that the ladder would outbid. |
 //! | [`applying`] | Changes the records as a committed entry says. |
 //! | [`parking`] | Keeps records beside the log while there is no leader, and has the next one adopt them. |
@@ -13,6 +14,7 @@
 //! | [`refilling`] | Gives a member that the log has left behind all the records. |
 
 mod applying;
+mod armings;
 mod climbing;
 mod entry;
 mod firings;
@@ -31,6 +33,7 @@ use crate::context::Context;
 use crate::log::Log;
 use crate::reconciler::Reconciler;
 use crate::{CallId, Reply, StorageError};
+use armings::Armings;
 use climbing::{Wishes, may_climb};
 use entry::LogEntry;
 use firings::Disarmed;
@@ -56,6 +59,7 @@ pub(super) struct Member {
     /// Abandonments that wait for every member to apply their entries, until their moments.
     abandoning: VecDeque<(u64, Moment, CallId)>,
     adoption: Adoption,
+    armings: Armings,
     disarmed: Disarmed,
     /// What the log said at its last change. A timer cannot ask it.
     has_leader: bool,
