@@ -53,6 +53,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Taking memory and time before they are spent](turns.md) | A caller waits while it holds only its request, and strangers wait only for each other. |
 | [Endings](endings.md) | Deleting old records held rescues up for half a second, from the 25th minute on. The benchmark was too short to see it. |
 | [Memory for records](memory-for-records.md) | The hour's growth was the load moving wallets. Evicted records did leak, and a waiting package now takes 206 bytes. |
+| [One rule for ladders](one-rule-for-ladders.md) | A pure function picks the rung, for a goal that can be a commitment. Old ladders keep the rung as theirs. |
 | [Overpaying ladders](overpaying-ladders.md) | One of the model's four reports was a builder's half refilled pool, and three were the model's own blindness. |
 
 ### Groups and gateways

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-667 of 690 are fixed, and 13 are physical limits.
+672 of 694 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -19,7 +19,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
-- If several of a relay's ladders share a parent, each pays the whole price of that parent's rival, although one would do. ([Details](every-ladder-pays-for-one-rival.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
 
@@ -191,6 +190,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [bump-through-another-gateway-misses-the-arming](bump-through-another-gateway-misses-the-arming.md) | 1 | broken promise | fixed |
 | [bump-with-the-parent-fires-an-armed-ladder](bump-with-the-parent-fires-an-armed-ladder.md) | 1 | broken promise | fixed |
 | [cheap-ladder-makes-ladders-fight](cheap-ladder-makes-ladders-fight.md) | 1 | broken promise | fixed |
+| [cheap-side-member-sends-a-ladder-to-the-top](cheap-side-member-sends-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
 | [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | fixed |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | fixed |
 | [cut-brings-an-armed-deadline-forward](cut-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
@@ -198,6 +198,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | fixed |
 | [disarmed-ladder-fires-between-two-restores](disarmed-ladder-fires-between-two-restores.md) | 1 | broken promise | fixed |
 | [electrum-keeps-the-fee-cap](electrum-keeps-the-fee-cap.md) | 1 | broken promise | fixed |
+| [every-ladder-pays-for-one-rival](every-ladder-pays-for-one-rival.md) | 1 | broken promise | fixed |
 | [evicted-fee-coin-keeps-a-justice-armed](evicted-fee-coin-keeps-a-justice-armed.md) | 1 | broken promise | fixed |
 | [followers-own-pool-raises-a-ladder](followers-own-pool-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [freed-package-waits-behind-refused-ones](freed-package-waits-behind-refused-ones.md) | 1 | broken promise | fixed |
@@ -206,7 +207,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [full-relay-makes-each-ladder-outbid-the-last](full-relay-makes-each-ladder-outbid-the-last.md) | 1 | broken promise | fixed |
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
 | [justices-bid-against-each-other](justices-bid-against-each-other.md) | 1 | broken promise | fixed |
+| [ladder-climbs-for-a-confirmed-commitment](ladder-climbs-for-a-confirmed-commitment.md) | 1 | broken promise | fixed |
 | [ladder-outbids-its-lost-bump](ladder-outbids-its-lost-bump.md) | 1 | broken promise | fixed |
+| [ladder-pays-for-a-commitment-that-needs-no-help](ladder-pays-for-a-commitment-that-needs-no-help.md) | 1 | broken promise | fixed |
 | [ladder-with-an-added-coin-is-not-superseded](ladder-with-an-added-coin-is-not-superseded.md) | 1 | broken promise | fixed |
 | [lagging-member-meets-a-deadline-early](lagging-member-meets-a-deadline-early.md) | 1 | broken promise | fixed |
 | [late-builder-raises-a-ladder](late-builder-raises-a-ladder.md) | 1 | broken promise | fixed |
@@ -596,6 +599,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [backup-from-before-the-upgrade-revives-a-fired-ladder](backup-from-before-the-upgrade-revives-a-fired-ladder.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
 | [barred-package-waits-for-a-block](barred-package-waits-for-a-block.md) | 3 | broken promise | fixed |
+| [blocked-side-member-stops-a-ladder](blocked-side-member-stops-a-ladder.md) | 3 | broken promise | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | limit |
 | [builder-takes-a-burst-for-a-flood](builder-takes-a-burst-for-a-flood.md) | 3 | broken promise | fixed |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
@@ -617,7 +621,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [electrum-refuses-a-number-as-a-flag](electrum-refuses-a-number-as-a-flag.md) | 3 | broken promise | fixed |
 | [endings-get-a-courier-paused](endings-get-a-courier-paused.md) | 3 | broken promise | fixed |
 | [equal-payments-get-no-kept-turns](equal-payments-get-no-kept-turns.md) | 3 | broken promise | fixed |
-| [every-ladder-pays-for-one-rival](every-ladder-pays-for-one-rival.md) | 3 | broken promise | **open** |
 | [evicted-payment-gets-no-refusal](evicted-payment-gets-no-refusal.md) | 3 | broken promise | fixed |
 | [example-wallet-drops-its-first-event](example-wallet-drops-its-first-event.md) | 3 | broken promise | fixed |
 | [failed-read-drops-an-ending](failed-read-drops-an-ending.md) | 3 | broken promise | fixed |

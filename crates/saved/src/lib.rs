@@ -122,6 +122,7 @@ use held_events::HeldEvents;
 use held_queries::HeldQuestions;
 pub use held_queries::StatusQuery;
 pub use ladder::base::HeardHeights;
+pub use ladder::goal::Goal;
 pub use ladder::vetting::BadLadder;
 use lifting::Lifting;
 pub use listing::{LadderPosition, Listed, Listing, Query};

@@ -14,6 +14,7 @@ use super::catalog::{Entry, RecordSlot};
 use super::disk::SavedReader;
 use super::disk::format::{Body, RecordState};
 use super::event::Ending;
+use super::ladder::goal::Goal;
 use super::reconciler::Reconciler;
 use super::record::{PackageId, RecordKind, Terms, Timestamp};
 use super::shared::SharedView;
@@ -102,6 +103,8 @@ pub struct LadderPosition {
     pub rungs: usize,
     /// The height to be confirmed by.
     pub deadline_height: u32,
+    /// What must confirm by then.
+    pub goal: Goal,
 }
 
 impl Listing {
@@ -220,6 +223,7 @@ impl Listed {
             rung: climb.shown(),
             rungs: climb.rung_count(),
             deadline_height: climb.deadline_height,
+            goal: climb.goal,
         });
         let (record_state, shared) =
             (reconciler.record_state(slot, chain), reconciler.records.shared.view());
@@ -236,7 +240,8 @@ impl Listed {
         let ladder = match body.record.terms {
             Terms::Ladder { ref rungs, deadline_height } => {
                 let rung = record_state.progress.shown.into();
-                Some(LadderPosition { rung, rungs: rungs.len(), deadline_height })
+                let goal = body.record.goal;
+                Some(LadderPosition { rung, rungs: rungs.len(), deadline_height, goal })
             }
             _ => None,
         };

@@ -10,6 +10,7 @@ use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
 use smallvec::{SmallVec, smallvec};
 
+use super::ladder::goal::Goal;
 use super::reached::Reached;
 use super::seen::Seen;
 
@@ -70,6 +71,8 @@ pub(super) struct Record {
     pub(super) is_imported: bool,
     pub(super) submitter: Submitter,
     pub(super) terms: Terms,
+    /// What must confirm, if it is a ladder.
+    pub(super) goal: Goal,
     /// What was submitted, in the order given, apart from a ladder's children.
     pub(super) members: Box<[Tx]>,
     /// Every ancestor that has been seen unconfirmed, in any order.
@@ -131,6 +134,7 @@ pub(crate) struct Fired {
     /// The package, or the ladder's parents.
     pub txs: Vec<Tx>,
     pub children: Vec<Tx>,
+    pub goal: Goal,
     /// Other witnesses for those, from earlier armings.
     pub twins: Vec<Tx>,
     pub fuse: Fuse,
@@ -240,6 +244,7 @@ impl Record {
             is_imported: false,
             submitter: Submitter::Wallet,
             terms,
+            goal: Goal::Rung,
             members,
             ancestors: Box::default(),
             beaten: Box::default(),

@@ -147,7 +147,6 @@ pub(super) fn builders_counted(
             reconciler.make_due(slot);
         }
     } else {
-        let least = climb.least();
         let mut doubts = std::mem::take(&mut reconciler.ladders.doubts);
         doubts.heed(
             (slot, &record, &mut climb),
@@ -158,7 +157,7 @@ pub(super) fn builders_counted(
         reconciler.ladders.doubts = doubts;
         reconciler.set_climb(slot, climb, None, cx.chain);
         // The reconciliation also puts it back among those that a higher price wakes.
-        if climb.least() > least {
+        if climb.is_asked_higher() {
             reconciler.make_due(slot);
         } else {
             reconciler.defer(slot, cx.clock.now);

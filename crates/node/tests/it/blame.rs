@@ -71,7 +71,8 @@ fn a_ladder_climbs_without_an_undone_ancestor_that_has_dust() {
     make_block(&mut rig, vec![dusty.clone()]);
     let rung = |step: u32| TxBuilder::new([Utxo::of(&dusty, 0)]).fee_sat(1_000 << step).build();
     let children = (0..8).map(rung).collect();
-    let ladder = LadderSubmission { parents: Vec::new(), children, deadline_height: 5 };
+    let ladder =
+        LadderSubmission { parents: Vec::new(), children, deadline_height: 5, rung_is_goal: false };
     call(&mut rig, RELAY, Call::Ladder(ladder));
     assert!(rig.node(BUILDER).pool().contains(&rung(0).txid()));
 

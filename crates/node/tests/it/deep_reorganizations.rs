@@ -151,7 +151,8 @@ fn play(depth: u32) -> Outcome {
     saved.iter().for_each(|tx| scene.submit(tx));
     let children = (0..8).map(|step| scene.named("ladder", payment(8).fee_sat(1_000 << step)));
     let (parents, children) = (Vec::new(), children.collect());
-    let ladder = LadderSubmission { parents, children, deadline_height: 10_000 };
+    let ladder =
+        LadderSubmission { parents, children, deadline_height: 10_000, rung_is_goal: false };
     scene.call(LOSER, Call::Ladder(ladder));
 
     let rivals = [4, 7].map(|coin| payment(coin).fee_sat(500).build());

@@ -191,7 +191,15 @@ fn rung_after_a_restart_with(fault: impl FnOnce(&mut SavedDisk)) -> Option<usize
     world.run_s(5);
     fault(&mut world.rig.hosts[wallet].saved);
     let (parents, children) = (vec![world.parent.clone()], world.rungs[2..].to_vec());
-    world.rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    world.rig.call(
+        0,
+        Call::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height: 100,
+            rung_is_goal: false,
+        }),
+    );
     world.run_s(5);
     assert_eq!(world.rung_at(wallet), Some(2));
     [0, wallet].into_iter().for_each(|host| world.rig.kill(host, 0));

@@ -33,7 +33,15 @@ fn with_a_ladder() -> (Rig, [Tx; 4]) {
     let child = |fee_sat| TxBuilder::new(coins.clone()).version(3).fee_sat(fee_sat).build();
     let rungs = [2_000, 4_000, 8_000, 16_000].map(child);
     let (parents, children) = (vec![parent], rungs.to_vec());
-    rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    rig.call(
+        0,
+        Call::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height: 100,
+            rung_is_goal: false,
+        }),
+    );
     run_ms(&mut rig, 5_000);
     (rig, rungs)
 }

@@ -75,7 +75,15 @@ fn contest_with(fees_sat: [u64; 4], pin: Vec<Tx>, relay_is_honest: bool) -> [Opt
         }));
     }
     let (txid, parents, children) = (parent.txid(), vec![parent], rungs.to_vec());
-    rig.call(WALLET, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    rig.call(
+        WALLET,
+        Call::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height: 100,
+            rung_is_goal: false,
+        }),
+    );
     run(&mut rig, 1);
     assert_ne!(has_forged.get(), relay_is_honest);
     let Reply::PackageStatus(Some(status)) = rig.ask(WALLET, Call::PackageStatus(txid)) else {

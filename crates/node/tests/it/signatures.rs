@@ -76,7 +76,15 @@ fn a_ladder_and_its_import_are_verified_before_they_are_pooled() {
     let rung =
         |fee_sat| signed([Utxo::anchor_of(&parent), Utxo::genesis(1)], fee_sat).version(3).build();
     let (parents, children) = (vec![parent.clone()], vec![rung(5_000), rung(9_000)]);
-    rig.call(0, Call::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    rig.call(
+        0,
+        Call::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height: 100,
+            rung_is_goal: false,
+        }),
+    );
     run(&mut rig);
     assert!(holds(&rig, &parent));
     assert_eq!(rig.node(0).intake().stats().signatures, 3);

@@ -21,8 +21,10 @@ use crate::chain_status::{ChainStatus, Outlook, RungOutlook};
 use crate::context::{ClientPackage, Context, worst_chunk};
 use crate::disk::format::{Body, EncodedTxs, RecordState};
 use crate::disk::progress::Progress;
-use crate::ladder::choice::{Contender, review};
+use crate::ladder::choice::review;
 use crate::ladder::climb::Climb;
+use crate::ladder::goal::Goal;
+use crate::ladder::prospects::Contender;
 use crate::ladder::vetting::{BadLadder, vet, vet_confirmed};
 use crate::limits;
 use crate::reconciler::{Reconciler, at_least_made};
@@ -196,13 +198,14 @@ impl PendingRecord {
             Some((slot, _)) => {
                 let held = reconciler.records.read(*slot)?.record;
                 let held = mended(held, &record, cx);
-                let Record { timestamp, seen, after, .. } = record;
+                let Record { timestamp, seen, after, goal, .. } = record;
                 let ancestors = missing_from(&held, |txid| find_tx(&record.ancestors, txid));
                 let ancestors = [&*held.ancestors, &ancestors].concat().into();
                 let (lost_after, is_remainder) = (0, false);
                 record =
                     Record { timestamp, seen, after, lost_after, ancestors, is_remainder, ..held };
                 (record.fuse, record.is_imported) = (None, false);
+                record.goal = record.goal.repeated(goal);
                 limits::shed_excess(&mut record);
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
                     *deadline_height = ladder.deadline_height;
@@ -337,6 +340,7 @@ pub(super) fn first_rung(
                 outlook: &outlook,
                 siblings: &Vec::from_iter(siblings.cloned()),
                 fellows: reconciler.fellows(),
+                payments: None,
                 is_first_call: repeated.is_none_or(|(slot, old)| {
                     let entry = &reconciler.records.catalog[slot];
                     // A leader may have adopted this very call from a member that had parked it.
@@ -348,9 +352,13 @@ pub(super) fn first_rung(
             let mut choice = review(&contender, &mut climb, cx);
             if choice.is_acceptable || choice.is_behind() {
                 choice.rung = choice.rung.max(least);
-                (rung, is_behind) = (choice.rung, choice.is_behind());
-                is_behind_all = unpooled::refusal(&package_of(rung), reconciler, cx)
-                    .is_some_and(|refusal| contender.waits_for(&refusal, cx).is_some());
+                rung = choice.rung;
+                is_behind = choice.is_behind()
+                    || choice.is_goal_confirmed()
+                    || contender.may_leave_out(&choice.left_out);
+                is_behind_all = choice.is_goal_confirmed()
+                    || unpooled::refusal(&package_of(rung), reconciler, cx)
+                        .is_some_and(|refusal| contender.waits_for(&refusal, cx).is_some());
                 climb.show(&choice, cx);
                 record_state.progress = climb.progress;
             }
@@ -425,7 +433,8 @@ fn ladder_record(
     let rung = |child: &Tx| Rung { child: good(child), priority: Priority::default() };
     let rungs = ladder.children.iter().map(rung).collect();
     let terms = Terms::Ladder { rungs, deadline_height: ladder.deadline_height };
-    Record { is_verified, ..new_record(origin, terms, members, kept_out, cx) }
+    let goal = Goal::of(&ladder.parents, &ladder.children, ladder.rung_is_goal, cx.chain);
+    Record { is_verified, goal, ..new_record(origin, terms, members, kept_out, cx) }
 }
 
 /// `held`, with each witness of its repeat that is lighter, or that alone is valid. An import's may be forged.

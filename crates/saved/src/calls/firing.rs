@@ -223,6 +223,7 @@ impl Fired {
     fn record(&self, timestamp: Timestamp, deadline_height: u32) -> Record {
         let terms = Terms::of_children(&self.children, deadline_height);
         Record {
+            goal: self.goal,
             fuse: Some(Box::new(self.fuse.clone())),
             ..Record::new(timestamp.max(self.fuse.armed_at), terms, self.txs.clone().into())
         }

@@ -291,6 +291,9 @@ pub(super) fn take_over(
     keep_ancestors(body, &held);
     keep_witnesses(&mut body.record, &held.record, cx);
     shed_excess(&mut body.record);
+    if catalog[copy].is_wanted() {
+        body.record.goal = held.record.goal.repeated(body.record.goal);
+    }
     if catalog[copy].is_wanted() && catalog[copy].kind == RecordKind::Package {
         body.record.terms = Terms::Package;
     }

@@ -81,8 +81,10 @@ pub struct LadderSubmission {
     pub parents: Vec<Tx>,
     /// The alternative children, cheapest first.
     pub children: Vec<Tx>,
-    /// The height by which one of them must be in the chain.
+    /// The height by which its [goal](crate::Goal) must be in the chain.
     pub deadline_height: u32,
+    /// Whether a rung must confirm even if it takes only anchors from the parents.
+    pub rung_is_goal: bool,
 }
 
 /// The answer for the rung that a ladder starts on.

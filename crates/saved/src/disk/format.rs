@@ -12,6 +12,7 @@ use ferro_wire::courier::Priority;
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
+use crate::ladder::goal::Goal;
 use crate::limits::MAX_TXS;
 use crate::record::{
     CountStart, Fuse, MAX_RUNGS, PackageId, Premise, Record, Rung, Submitter, Terms, Timestamp,
@@ -53,6 +54,7 @@ mod tag {
     pub const IMPORTED: u8 = 12;
     /// The rest of a fuse, which it follows.
     pub const ARMING: u8 = 13;
+    pub const GOAL: u8 = 14;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -295,6 +297,7 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
     extend(tag::LOST_AFTER, *lost_after > 0, &|value| _ = value.varint(*lost_after));
     extend(tag::WHOLE, whole.is_some(), &|value| whole.iter().for_each(|id| _ = value.u64(id.0)));
+    extend(tag::GOAL, record.goal != Goal::Rung, &|value| _ = value.u8(record.goal as u8));
     extend(tag::IMPORTED, record.is_imported, &|_| {});
     let Timestamp(since) = record.repeats_since;
     extend(tag::REPEATS_SINCE, since > 0, &|value| {
@@ -348,6 +351,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
                 fuse.awaited = value.list(usize::MAX, Reader::txid)?.into();
                 fuse.funding = value.list(1, read_coin)?.pop();
             }
+            tag::GOAL => record.goal = Goal::read(&mut value)?,
             tag::IMPORTED => record.is_imported = true,
             _ => return Err(WireError::Invalid("extension of a record")),
         }

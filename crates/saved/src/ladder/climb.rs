@@ -1,5 +1,5 @@
-//! The lowest rung that a ladder may show, and the things that raise it: blocks, the deadline,
-//! builders' refusals, and copies on other nodes.
+//! What a ladder keeps from one review to the next: its rungs, and the evidence of blocks, builders' refusals and copies
+//! on other nodes.
 //!
 //! A climb cannot be taken back, so each needs evidence that no single builder can make up.
 
@@ -7,20 +7,22 @@ use std::time::Duration;
 
 use ferro_chain::BlockHash;
 use ferro_delivery::Receipts;
-use ferro_pool::Refusal;
 use ferro_relay::heartbeats::Round;
 use ferro_wire::Moment;
 
+use super::awaited::Awaited;
 use super::base::Base;
-use super::fellows::Fellows;
-use super::outcome::{Choice, Hindrance};
+use super::goal::Goal;
+use super::outcome::Choice;
+use super::rule::{AtBuilders, BLOCKS_ON_TOP, Decision, Evidence, GoalState, Ladder, Reason};
 use super::trust::Trust;
 use crate::context::Context;
 use crate::disk::progress::Progress;
+use crate::reached::Reached;
 use crate::record::Record;
 
-/// Only the top rung will do from this many blocks before the deadline.
-pub(crate) const BLOCKS_ON_TOP: u32 = 2;
+/// How long a deadline waits for blocks that the builders have named, since those may have the ladder's parents.
+const FOR_BLOCKS: Duration = Duration::from_secs(2);
 /// A pool refills over about this long after a start. Meanwhile its template can lack room that the whole
 /// pool's has, because a large chunk fits for now. A climb cannot be taken back.
 const REFILL: Duration = Duration::from_secs(1);
@@ -30,6 +32,11 @@ const REFILL: Duration = Duration::from_secs(1);
 pub(crate) struct Climb {
     pub progress: Progress,
     pub deadline_height: u32,
+    pub goal: Goal,
+    /// As of its last review.
+    pub(super) is_goal_confirmed: bool,
+    /// Since when only blocks that this node lacks have brought its deadline near.
+    lacks_blocks_since: Option<Moment>,
     top: u8,
     /// The rung that it shows, and one more for each block that has passed that over. It may not be free to climb.
     /// Until its first count that is taken to be its least rung.
@@ -41,13 +48,13 @@ pub(crate) struct Climb {
     /// The rung on which it waits behind another ladder, if it does.
     pub(super) waits_on: Option<u8>,
     /// The tip of its last review, if that found it an acceptable rung.
-    pub(super) acceptable_on: Option<BlockHash>,
+    acceptable_on: Option<BlockHash>,
     /// Whether builders held it, and at least as many as refused it, at their last news.
     is_held: Option<bool>,
     /// Whether they all did, in news that came while this node found no rung acceptable.
-    pub(super) is_held_regardless: bool,
+    is_held_regardless: bool,
     /// The highest rung that their refusals have called for.
-    pub(super) asked: u8,
+    asked: u8,
     /// The tip at which most of them said that they hold another ladder in its place.
     behind_at_height: Option<u32>,
     /// The highest rung on which a parked ladder may [start without a leader](super::consent).
@@ -59,14 +66,6 @@ pub(crate) struct Climb {
     pub trust: Trust,
 }
 
-/// What a ladder [still waits for](super::doubts) before it heeds a refusal.
-#[derive(Clone, Copy)]
-pub(super) struct Patience {
-    /// Meanwhile an unknown conflict beside another ladder counts as a bystander.
-    pub for_gossip: bool,
-    pub for_the_leader: bool,
-}
-
 impl Climb {
     /// `None` if the record is not a ladder.
     pub fn new(record: &Record, progress: Progress) -> Option<Self> {
@@ -76,6 +75,9 @@ impl Climb {
         Some(Self {
             progress,
             deadline_height,
+            goal: record.goal,
+            is_goal_confirmed: false,
+            lacks_blocks_since: None,
             top,
             earned: None,
             asked: 0,
@@ -136,20 +138,76 @@ impl Climb {
         self.steady_until = now + REFILL;
     }
 
-    /// Whether this rung is kept for now even if a builder's template has no room for it.
-    pub fn is_steady_on(&self, rung: usize, now: Moment) -> bool {
-        rung == self.shown() && now < self.steady_until
+    /// Whether the builders' refusals call for a rung that no review has heeded yet.
+    pub fn is_asked_higher(&self) -> bool {
+        self.asked > self.progress.least
     }
 
-    /// Takes account of the blocks since the last reconciliation, the deadline, and its own rungs in the pool.
-    pub(super) fn catch_up(&mut self, record: &Record, cx: &Context<'_>) {
-        self.count(cx);
-        if cx.reached_height().saturating_add(BLOCKS_ON_TOP) >= self.deadline_height {
-            self.raise(self.top);
+    /// The rung that a builder keeps for now, even if its template has no room for it.
+    pub(super) fn steady_rung(&self, cx: &Context<'_>) -> Option<usize> {
+        (cx.is_builder && cx.clock.now < self.steady_until).then(|| self.shown())
+    }
+
+    pub(super) fn ladder(&self) -> Ladder {
+        Ladder { shown: self.shown(), least: self.least(), top: self.top.into() }
+    }
+
+    /// How its goal stands, and whether that goes by an old tip for now.
+    pub(super) fn goal_state(
+        &mut self,
+        awaited: Option<&Awaited>,
+        cx: &Context<'_>,
+    ) -> (GoalState, bool) {
+        if awaited.is_some_and(Awaited::is_confirmed) {
+            return (GoalState::Confirmed, false);
         }
-        if let Some(rung) = pooled_rung(record, cx) {
-            self.follow_copy(rung as u8, cx);
+        let left_at = |height| self.deadline_height.saturating_sub(height);
+        let (left, left_here) =
+            (left_at(cx.reached_height()), left_at(Reached::of(cx.chain).tip().height));
+        // A rung that comes too late is invalid, but one for confirmed parents would be paid.
+        let may_be_met = awaited.is_some() && left <= BLOCKS_ON_TOP && left_here > BLOCKS_ON_TOP;
+        let since = may_be_met.then(|| self.lacks_blocks_since.unwrap_or(cx.clock.now));
+        self.lacks_blocks_since = since;
+        let waits = since.is_some_and(|since| cx.clock.now < since + FOR_BLOCKS);
+        (GoalState::Open { blocks_left: if waits { left_here } else { left } }, waits)
+    }
+
+    /// What it would be if the blocks since its last review count, and the evidence with those.
+    pub(super) fn evidence(&self, record: &Record, cx: &Context<'_>) -> (Self, Evidence) {
+        let mut counted = *self;
+        counted.count(cx);
+        let last_tip = || cx.chain.hash_at(cx.tip_height().checked_sub(1)?);
+        let evidence = Evidence {
+            passed_over_to: counted.least(),
+            asked: self.asked.into(),
+            pooled: pooled_rung(record, cx),
+            was_just_acceptable: self.acceptable_on.is_some_and(|hash| Some(hash) == last_tip()),
+            at_builders: self.at_builders(cx),
+        };
+        (counted, evidence)
+    }
+
+    /// Takes the decision that was made on that evidence. It may yet show another rung.
+    pub(super) fn accept(
+        &mut self,
+        decision: &Decision,
+        (counted, evidence): (Self, &Evidence),
+        cx: &Context<'_>,
+    ) {
+        if decision.counts_blocks {
+            *self = counted;
+        } else {
+            self.stop_counting();
+            self.count(cx);
         }
+        evidence.pooled.inspect(|rung| self.follow_copy(*rung as u8, cx));
+        self.outbid(decision.least as u8, cx);
+        self.asked = self.asked.min(self.progress.least);
+        self.is_goal_confirmed = decision.reason == Reason::GoalConfirmed;
+        self.acceptable_on = decision.is_acceptable.then(|| cx.chain.tip().hash);
+        self.is_held_regardless &= !decision.is_acceptable;
+        self.waits_on =
+            matches!(decision.reason, Reason::Behind { .. }).then_some(decision.rung as u8);
     }
 
     /// Shows the chosen rung from now on.
@@ -160,7 +218,7 @@ impl Climb {
         self.earned = self.earned.filter(|_| rung >= old).max(Some(rung));
         self.progress.shown = rung;
         self.outbid(rung, cx);
-        if self.is_spared(choice.hindrance, cx) {
+        if choice.reason.spares_blocks(self.at_builders(cx)) {
             self.stop_counting();
         }
         // On the top rung there is no need to count the blocks that pass it over, which saves
@@ -170,16 +228,12 @@ impl Climb {
         }
     }
 
-    /// Whether no block could hold its rung for now, so that none passes it over.
-    pub(super) fn is_spared(&self, hindrance: Option<Hindrance>, cx: &Context<'_>) -> bool {
-        match hindrance {
-            // What a reorganization has left in their pools is exempt from some rules.
-            Some(Hindrance::Rule) => !self.is_held_regardless,
-            // The rival may be in this pool alone.
-            Some(Hindrance::ParentReplaced) => !self.is_held.unwrap_or(!cx.is_builder),
-            // So may the other ladder.
-            Some(Hindrance::Behind(ahead)) => ahead.can_climb && self.is_held != Some(true),
-            None => self.behind_at_height == Some(cx.tip_height()),
+    fn at_builders(&self, cx: &Context<'_>) -> AtBuilders {
+        AtBuilders {
+            is_held: self.is_held,
+            is_held_regardless: self.is_held_regardless,
+            is_behind: self.behind_at_height == Some(cx.tip_height()),
+            includes_this_node: cx.is_builder,
         }
     }
 
@@ -194,7 +248,7 @@ impl Climb {
         let Progress { shown, least, .. } = self.progress;
         let (shown, least) = confirmed_rung.map_or((shown, least), |rung| (rung as u8, rung as u8));
         self.progress = Progress { shown, least, ..Progress::default() };
-        self.earned = None;
+        (self.earned, self.asked) = (None, self.asked.min(least));
     }
 
     /// Takes what another node's copy of the ladder says, if that has climbed further.
@@ -210,68 +264,27 @@ impl Climb {
         }
     }
 
-    /// Climbs when so many builders ask for more that 95% of them cannot hold the rung, and only as
-    /// far as it takes for that many to. The rest can lie as they like.
+    /// The rung that the builders' `requests` call for. That is when so many ask for more that 95% of them cannot hold
+    /// its rung, and only as high as it takes for that many to. The rest can lie as they like.
     ///
     /// Among fewer than 20, one builder is that many, and its lie looks just like a pin that only it
     /// holds. So what no other builder confirms is paid only halfway to the top for each block.
-    ///
-    /// Returns whether its `patience` may have put a climb off.
-    pub(super) fn heed_builders(
-        &mut self,
-        record: &Record,
-        (receipts, builder_count): (&Receipts, usize),
-        (fellows, patience): (Fellows<'_>, Patience),
-        cx: &Context<'_>,
-    ) -> bool {
-        let (rungs, shown) = (record.rungs(), self.shown());
-        let fees_sat: Vec<_> =
-            rungs.iter().map(|rung| record.fee_sat(&rung.child, cx.chain)).collect();
-        // A price that no rung meets is ignored: climbing would only cost more once the pin is gone. A refusal
-        // with no quote may be for such a price.
-        let rung_to_pay = |refusal: &Refusal| {
-            let needed_sat = fees_sat[shown]?.saturating_add(refusal.bump_sat()?);
-            fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|fee_sat| fee_sat >= needed_sat))
-        };
-        let (mut behind, mut is_put_off) = (0, false);
-        let mut waits = |refusal: &Refusal| {
-            let ahead = fellows.ahead_of(record, refusal, cx);
-            let ahead = ahead.filter(|ahead| patience.for_gossip || !ahead.has_unknown);
-            behind += usize::from(ahead.is_some());
-            is_put_off |= ahead.is_some_and(|ahead| ahead.has_unknown);
-            ahead.is_some()
-        };
-        // A builder that names a higher rung asks for that one. It proves nothing: a txid covers no
-        // signature, and can be guessed.
-        let mut request = |refusal: &Refusal| match rungs
-            .iter()
-            .rposition(|rung| refusal.conflicts.contains(&rung.child.txid()))
-        {
-            Some(own) if own > shown => Some((own as u8, true)),
-            _ if waits(refusal) => None,
-            _ => Some((rung_to_pay(refusal)? as u8, false)),
-        };
-        let refusals = receipts.refusing.iter().filter(|(_, refusal)| refusal.reason.is_fee());
-        let mut asked: Vec<_> = refusals.filter_map(|(_, refusal)| request(refusal)).collect();
-        self.note_receipts(record, receipts, behind, cx);
-        asked.sort_unstable_by(|a, b| b.cmp(a));
+    pub(super) fn called_for(&mut self, mut requests: Vec<u8>, builder_count: usize) -> Option<u8> {
+        requests.sort_unstable_by(|a, b| b.cmp(a));
         let is_rash = (2..20).contains(&builder_count)
-            && asked.first().is_some_and(|(most, _)| *most > self.lone_reach());
-        let Some(&(rung, _)) = asked.get(builder_count / 20 + usize::from(is_rash)) else {
-            return is_put_off;
-        };
-        if patience.for_the_leader && rung > self.progress.least {
-            return true;
-        } else if asked.contains(&(rung, true)) {
-            self.follow_copy(rung, cx);
-        } else {
-            self.outbid(rung, cx);
+            && requests.first().is_some_and(|most| *most > self.lone_reach());
+        requests.get(builder_count / 20 + usize::from(is_rash)).copied()
+    }
+
+    /// Notes that rung for its next review. If it `is_copy`, a builder has it from another node.
+    pub(super) fn note_request(&mut self, rung: u8, is_copy: bool) {
+        if is_copy {
+            self.note_copy(rung);
         }
         self.asked = self.asked.max(rung);
         if self.is_opening() {
             self.opening = self.opening.max(Some(rung));
         }
-        is_put_off
     }
 
     /// Notes whether the builders hold its rung. `behind` of them hold another ladder in its place.
@@ -292,7 +305,7 @@ impl Climb {
     }
 
     /// Moves to this rung because of a rival or the price.
-    pub fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
+    fn outbid(&mut self, rung: u8, cx: &Context<'_>) {
         if rung > self.progress.least {
             self.count(cx);
         }
@@ -308,11 +321,15 @@ impl Climb {
 
     /// The network already has this rung, from another node or by hand. It is no rival.
     pub fn follow_copy(&mut self, rung: u8, cx: &Context<'_>) {
-        // One builder may have raised that copy, and must not get halfway again at each node.
+        self.note_copy(rung);
+        self.outbid(rung, cx);
+    }
+
+    /// One builder may have raised that copy, and must not get halfway again at each node.
+    fn note_copy(&mut self, rung: u8) {
         if rung > self.progress.least {
             self.lone_reach();
         }
-        self.outbid(rung, cx);
     }
 
     /// Each new block costs one rung more than the rung that it passed over.

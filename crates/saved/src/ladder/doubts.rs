@@ -12,8 +12,10 @@ use std::time::Duration;
 use ferro_delivery::Receipts;
 use ferro_wire::Moment;
 
-use super::climb::{Climb, Patience};
+use super::climb::Climb;
 use super::fellows::Fellows;
+use super::payments::{Payments, TO_TAKE_EFFECT};
+use super::requests::{Hearing, Patience};
 use crate::catalog::RecordSlot;
 use crate::context::Context;
 use crate::record::Record;
@@ -30,6 +32,7 @@ const MAX_CONFLICTS: usize = 1 << 18;
 pub(crate) struct Doubts {
     by_slot: BTreeMap<RecordSlot, Doubt>,
     conflicts: usize,
+    pub payments: Payments,
 }
 
 #[derive(Debug)]
@@ -43,7 +46,7 @@ struct Doubt {
 }
 
 impl Doubts {
-    /// Has a ladder [heed the builders](Climb::heed_builders) as far as it may yet, and keeps the rest for later.
+    /// Has a ladder [heed the builders](super::requests) as far as it may yet, and keeps the rest for later.
     pub fn heed(
         &mut self,
         (slot, record, climb): (RecordSlot, &Record, &mut Climb),
@@ -57,9 +60,11 @@ impl Doubts {
         let is_follower = log.is_some_and(|log| !log.is_leading());
         let patience = Patience {
             for_gossip: now < since + FOR_GOSSIP,
+            for_a_payment: now < since + TO_TAKE_EFFECT,
             for_the_leader: is_follower && now < since + FOR_THE_LEADER,
         };
-        if climb.heed_builders(record, (receipts, builder_count), (fellows, patience), cx) {
+        let hearing = Hearing { slot, record, receipts, builder_count, fellows, patience };
+        if hearing.heed(climb, &mut self.payments, cx) {
             let has_room = self.conflicts < MAX_CONFLICTS;
             let answers = has_room.then(|| (receipts.clone(), builder_count));
             let doubt = Doubt { rung, since, answers, tip_height: cx.tip_height() };

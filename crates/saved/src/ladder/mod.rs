@@ -1,18 +1,26 @@
 //! Fee ladders: alternative children of the same parents, of which the network is shown one at a time.
 //!
-//! [`climb`] keeps the lowest rung that will do, which blocks, builders, the deadline and copies on
-//! other nodes only ever raise. [`base`] says which blocks are too old to. [`choice`] picks the rung
-//! to show, given that and the pool. [`fellows`] keeps the ladders of one node from outbidding each other,
-//! and [`doubts`] from doing so for a transaction that the node has yet to see. [`consent`] says how far a
-//! group lets one member go, and [`trust`] what an old ladder may outbid after a loss.
+//! One pure function in [`rule`] picks that rung. [`choice`] gives it the ladder's [`goal`], the [`prospects`] of its
+//! rungs in the pool, and what [`climb`] has noted of blocks, builders' [`requests`] and copies on other nodes.
+//! [`base`] says which blocks are too old to count.
+//!
+//! [`fellows`] keeps the ladders of one node from outbidding each other, [`doubts`] from doing so for a transaction
+//! that the node has yet to see, and [`payments`] from each paying for one rival. [`consent`] says how far a group lets
+//! one member go, and [`trust`] what an old ladder may outbid after a loss.
 
+mod awaited;
 pub(super) mod base;
 pub(super) mod choice;
 pub(super) mod climb;
 pub(super) mod consent;
 mod doubts;
 pub(super) mod fellows;
-pub(super) mod outcome;
+pub(super) mod goal;
+mod outcome;
+mod payments;
+pub(super) mod prospects;
+mod requests;
+mod rule;
 mod trust;
 pub(super) mod vetting;
 
@@ -28,8 +36,9 @@ use super::catalog::RecordSlot;
 use super::context::Context;
 use super::record::Record;
 use super::work_queue::Urgency;
-use climb::{BLOCKS_ON_TOP, Climb};
+use climb::Climb;
 use doubts::Doubts;
+pub(super) use rule::BLOCKS_ON_TOP;
 
 /// How often the ladders that could still climb are compared with the price of the next block.
 const MARKET_CHECK: Duration = Duration::from_millis(500);
@@ -38,9 +47,9 @@ const MARKET_CHECK: Duration = Duration::from_millis(500);
 #[derive(Debug, Default)]
 pub(super) struct Ladders {
     by_slot: BTreeMap<RecordSlot, Ladder>,
-    /// The open ones, by deadline.
+    /// The open ones whose goals have yet to confirm, by deadline.
     deadlines: BTreeSet<(u32, RecordSlot)>,
-    /// Those of them that are below their top rungs.
+    /// The open ones that are below their top rungs.
     climbing: BTreeSet<RecordSlot>,
     /// Those that wait behind another ladder.
     behind: BTreeSet<RecordSlot>,
@@ -105,7 +114,8 @@ impl Ladders {
         self.unlist(slot);
         self.behind.extend((is_open && climb.waits_on.is_some()).then_some(slot));
         self.has_closed_one |= !is_open && !self.behind.is_empty();
-        self.deadlines.extend(is_open.then_some((climb.deadline_height, slot)));
+        let is_due = is_open && !climb.is_goal_confirmed;
+        self.deadlines.extend(is_due.then_some((climb.deadline_height, slot)));
         self.climbing.extend((is_open && !climb.is_on_top()).then_some(slot));
         self.alarms.extend(alarm.map(|alarm| (alarm, slot)));
         self.by_slot.insert(slot, Ladder { climb, alarm, awaited: None });
@@ -135,7 +145,8 @@ impl Ladders {
         let Some(Ladder { climb, .. }) = self.by_slot.get_mut(&slot) else { return false };
         self.doubts.forget(slot);
         climb.note_receipts(record, receipts, 0, cx);
-        climb.progress.counted_height.is_none() && self.climbing.contains(&slot)
+        let counts_none = climb.progress.counted_height.is_none() && !climb.is_goal_confirmed;
+        counts_none && self.climbing.contains(&slot)
     }
 
     /// Has the builders asked for their tips, if this ladder has yet to have their answers.

@@ -14,7 +14,7 @@ use ferro_wire::Moment;
 use super::Reconciler;
 use crate::catalog::RecordSlot;
 use crate::context::Context;
-use crate::ladder::climb::BLOCKS_ON_TOP;
+use crate::ladder::BLOCKS_ON_TOP;
 use crate::reached::Reached;
 use crate::record::{Record, RecordKind};
 

@@ -27,10 +27,11 @@ use super::context::Context;
 use super::disk::format::RecordState;
 use super::disk::progress::Progress;
 use super::event::{EventKind, Events};
-use super::ladder::choice::{Contender, review};
+use super::ladder::choice::review;
 use super::ladder::climb::Climb;
 use super::ladder::consent::{Consent, opening_rung};
 use super::ladder::fellows::Fellows;
+use super::ladder::prospects::Contender;
 use super::ladder::{Alarm, Ladders};
 use super::log_requests::LogRequests;
 use super::offer::{offer, swap_lighter};
@@ -539,8 +540,10 @@ impl Reconciler {
         let is_first_call = (is_opening || climb.is_opening())
             && !entry.was_armed
             && record.repeats_since == Timestamp(0);
-        let ladder = Contender { record, outlook, siblings, fellows, is_first_call };
+        let payments = Some((slot, &self.ladders.doubts.payments));
+        let ladder = Contender { record, outlook, siblings, fellows, payments, is_first_call };
         let mut choice = review(&ladder, &mut climb, cx);
+        self.ladders.doubts.payments.note(slot, choice.replaced.drain(..), cx.clock.now);
         choice.blockers.is_incomplete |= is_doubting;
         let is_pressing = self.ladders.urgency(slot) == Urgency::Pressing;
         if !is_pressing

@@ -164,7 +164,12 @@ fn a_ladder_is_unknown_only_if_every_open_rung_lacks_an_ancestor() {
     first.mine(&[&funding]);
     (0..6).for_each(|_| first.mine(&[]));
     let (parents, children) = (vec![parent.clone()], vec![cheap, dear]);
-    first.call(Request::Ladder(LadderSubmission { parents, children, deadline_height: 1_000 }));
+    first.call(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 1_000,
+        rung_is_goal: false,
+    }));
     first.settle();
     let mut rig = restored_from(&first);
     assert!(rig.relay(&[&spend(&[coin(2), coin(3)], 90_000).build()]));
@@ -309,7 +314,12 @@ fn a_tall_ladder_is_not_said_to_wait_for_a_distant_ancestor_that_has_lost() {
     let parent = spend(&[Utxo::of(&chain[599], 0)], 500).build();
     let rung = |at: u64| spend(&[Utxo::of(&parent, 0), coin(2)], 2_000 * at).build();
     let (parents, children) = (vec![parent.clone()], Vec::from_iter((1..=64).map(rung)));
-    rig.call(Request::Ladder(LadderSubmission { parents, children, deadline_height: 1_000 }));
+    rig.call(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 1_000,
+        rung_is_goal: false,
+    }));
     rig.settle();
     rig.reorganize(1, &[vec![spend(&[coin(1)], 900).build()], vec![]]);
     rig.settle();
@@ -418,6 +428,7 @@ fn a_ladder_near_its_deadline_climbs_before_dearer_ones_that_are_far_from_theirs
             parents: vec![parent],
             children: children.to_vec(),
             deadline_height,
+            rung_is_goal: false,
         };
         rig.answer(Request::Ladder(ladder));
         children[1].clone()

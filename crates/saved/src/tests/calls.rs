@@ -87,7 +87,12 @@ fn a_remembered_parent_joins_only_the_rungs_that_spend_it() {
         let coins = [Utxo::anchor_of(&parent), coin(1), Utxo::of(&change, 0)];
         let children = vec![spend(&coins[..2], 2_000).build(), spend(&coins, 20_000).build()];
         let top = children[1].txid();
-        let ladder = LadderSubmission { parents: vec![parent], children, deadline_height: 4 };
+        let ladder = LadderSubmission {
+            parents: vec![parent],
+            children,
+            deadline_height: 4,
+            rung_is_goal: false,
+        };
         let call = rig.call(Request::Ladder(ladder));
         rig.sync();
         let reply = &rig.replies[&call];
@@ -108,7 +113,12 @@ fn a_list_that_is_too_long_is_refused_before_any_signature() {
     let (parents, children) = (txs.clone(), txs[..1].to_vec());
     let calls = [
         Request::Submit(Submission { txs: txs.clone(), max_feerate: None, by_courier: true }),
-        Request::Ladder(LadderSubmission { parents, children, deadline_height: 9 }),
+        Request::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height: 9,
+            rung_is_goal: false,
+        }),
     ];
     calls.into_iter().for_each(|call| _ = rig.call(call));
     let test = Test { txs, max_feerate: None, submitter: Submitter::Wallet };

@@ -5,7 +5,12 @@ use crate::{LadderSubmission, Query};
 
 fn ladder(children: &[Tx], deadline_height: u32) -> Request {
     let children = children.to_vec();
-    Request::Ladder(LadderSubmission { parents: Vec::new(), children, deadline_height })
+    Request::Ladder(LadderSubmission {
+        parents: Vec::new(),
+        children,
+        deadline_height,
+        rung_is_goal: false,
+    })
 }
 
 fn deadlines(rig: &Rig) -> Vec<u32> {

@@ -62,6 +62,7 @@ fn nodes_that_import_the_same_records_in_any_order_end_up_alike() {
         parents: vec![rescue(0, 1).0],
         children: vec![other.clone(), rescue(9_000, 2).1],
         deadline_height: 50,
+        rung_is_goal: false,
     };
     let calls = [
         Request::Ladder(ladder),
@@ -138,7 +139,8 @@ fn a_ladder_stays_ended_in_a_copy_that_lacks_its_conflicted_bump() {
     for blocks_before in [150, 0] {
         let (mut source, mut target) = (rig(), rig());
         let (parents, rungs) = (vec![parent.clone()], children.to_vec());
-        let ladder = LadderSubmission { parents, children: rungs, deadline_height: 20 };
+        let ladder =
+            LadderSubmission { parents, children: rungs, deadline_height: 20, rung_is_goal: false };
         assert!(matches!(source.answer(Request::Ladder(ladder)), Reply::Ladder(Ok(_))));
         source.submit(&[&parent, &bump]).unwrap();
         source.mine(&block);

@@ -205,7 +205,12 @@ fn comes_back_after(ladders: u64, top_sat: fn(u64) -> u64) -> bool {
     let ladder = |top_sat| {
         let children = [2_000, top_sat].map(|fee_sat| rescue(fee_sat, 1).1).into();
         let parents = vec![rescue(0, 1).0];
-        Request::Ladder(LadderSubmission { parents, children, deadline_height: 99 })
+        Request::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height: 99,
+            rung_is_goal: false,
+        })
     };
     let (mut rig, backup) = (rig(), saved(1, package(50_000)));
     rig.import_all(&backup);

@@ -95,7 +95,8 @@ fn an_arming_and_an_abandonment_at_once_leave_a_record_that_fires_or_none() {
     let tx = justice(2_000).build();
     for is_armed_last in [false, true] {
         for mut rig in [rig(), Rig::leader()] {
-            let arming = Arming { txs: vec![tx.clone()], ladder: None, funding: None };
+            let arming =
+                Arming { txs: vec![tx.clone()], ladder: None, funding: None, rung_is_goal: false };
             let armed = arming.vet(&rig.pool, &rig.chain).unwrap().unwrap();
             let abandon = |rig: &mut Rig| rig.route(Request::Abandon(tx.txid()), 9, false);
             rig.send(&[&spend(&[coin(5)], 500).build()]);

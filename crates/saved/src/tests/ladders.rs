@@ -2,6 +2,7 @@
 
 mod beaten;
 mod fellows;
+mod goals;
 mod hindrances;
 mod telling;
 mod trust;
@@ -25,7 +26,8 @@ impl Rig {
         deadline: u32,
     ) -> Result<LadderVerdict, BadLadder> {
         let (parents, children) = (vec![rescue(0, 1).0], children.to_vec());
-        let ladder = LadderSubmission { parents, children, deadline_height: deadline };
+        let ladder =
+            LadderSubmission { parents, children, deadline_height: deadline, rung_is_goal: false };
         let call = self.call(Request::Ladder(ladder));
         self.settle();
         let Some(Reply::Ladder(answer)) = self.replies.remove(&call) else { panic!("no answer") };
@@ -124,7 +126,12 @@ fn a_block_during_its_write_costs_no_rung_unless_it_brings_the_deadline() {
     for (deadline_height, expected) in [(50, 0), (3, 4)] {
         let mut rig = Rig::new(Limits::default());
         let (parents, children) = (vec![rescue(0, 1).0], (0..FEES_SAT.len()).map(rung).collect());
-        rig.call(Request::Ladder(LadderSubmission { parents, children, deadline_height }));
+        rig.call(Request::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height,
+            rung_is_goal: false,
+        }));
         rig.reorganize(0, &[vec![]]);
         rig.sync();
         assert_eq!(rig.status(rung(0).txid()).unwrap().txids[1], rung(expected).txid());
@@ -135,8 +142,12 @@ fn a_block_during_its_write_costs_no_rung_unless_it_brings_the_deadline() {
 fn a_block_during_its_write_costs_no_rung_after_a_crash_either() {
     let mut rig = Rig::new(Limits::default());
     let (parents, children) = (vec![rescue(0, 1).0], (0..FEES_SAT.len()).map(rung).collect());
-    let call =
-        rig.call(Request::Ladder(LadderSubmission { parents, children, deadline_height: 50 }));
+    let call = rig.call(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 50,
+        rung_is_goal: false,
+    }));
     rig.reorganize(0, &[vec![]]);
     rig.sync();
     assert!(rig.replies.contains_key(&call));

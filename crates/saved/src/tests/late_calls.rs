@@ -67,6 +67,7 @@ impl Act {
                     parents,
                     children,
                     deadline_height: 99,
+                    rung_is_goal: false,
                 });
             }
             Self::AbandonParent => return Request::Abandon(parent.txid()),

@@ -211,8 +211,12 @@ fn a_late_call_brings_back_nothing_that_was_abandoned_since() {
 fn without_a_leader_an_uncommitted_ladder_climbs_only_for_its_deadline() {
     let mut rig = Rig::leader();
     let children = Vec::from([1_000, 4_000, 9_000].map(payment));
-    let ladder =
-        LadderSubmission { parents: Vec::new(), children: children.clone(), deadline_height: 5 };
+    let ladder = LadderSubmission {
+        parents: Vec::new(),
+        children: children.clone(),
+        deadline_height: 5,
+        rung_is_goal: false,
+    };
     let call = rig.call(Request::Ladder(ladder));
     rig.lead(false);
     assert!(matches!(rig.replies[&call], Reply::Undecided));
@@ -279,8 +283,12 @@ fn endings_from_before_the_group_hold_whichever_member_is_adopted_first() {
 #[test]
 fn a_ladder_from_before_the_group_climbs_only_once_every_member_has_handed_in_its_records() {
     let (mut rig, children) = (Rig::new(Limits::default()), [1_000, 4_000].map(payment));
-    let ladder =
-        LadderSubmission { parents: Vec::new(), children: children.to_vec(), deadline_height: 99 };
+    let ladder = LadderSubmission {
+        parents: Vec::new(),
+        children: children.to_vec(),
+        deadline_height: 99,
+        rung_is_goal: false,
+    };
     rig.call(Request::Ladder(ladder));
     rig.settle();
     rig.join_new_group();
@@ -363,7 +371,12 @@ fn a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader
     for rival in [None, Some(rivals_child), Some(payment(10_000))] {
         let mut rig = Rig::leader();
         let (parents, children) = (vec![parent.clone()], (0..5).map(rung).collect());
-        rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 50 }));
+        rig.answer(Request::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height: 50,
+            rung_is_goal: false,
+        }));
         rig.lead(false);
         assert!(rival.iter().all(|rival| rig.relay(&[rival])));
         (0..3).for_each(|_| rig.mine(&[]));
@@ -379,7 +392,12 @@ fn a_member_that_may_have_missed_an_ending_outbids_nothing_until_it_has_a_leader
 fn a_ladder_does_not_outbid_its_parked_bump() {
     let mut rig = Rig::leader();
     let (parents, children) = (Vec::new(), Vec::from([1_000, 90_000].map(payment)));
-    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 50 }));
+    rig.answer(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 50,
+        rung_is_goal: false,
+    }));
     rig.lead(false);
     rig.route(lone(&payment(9_000)), 1, true);
     rig.lead(true);
@@ -408,7 +426,12 @@ fn armed_records_that_a_resumed_group_has_lost_are_adopted_and_those_that_it_has
     let justice = |number| spend(&[Utxo::of(&spend(&[coin(number)], 500).build(), 0)], 900).build();
     let [shared, ended, lost, lost_and_ended, new] = [0, 1, 2, 3, 4].map(justice);
     let arm = |rig: &mut Rig, tx: &Tx| {
-        let arming = crate::Arming { txs: vec![tx.clone()], ladder: None, funding: None };
+        let arming = crate::Arming {
+            txs: vec![tx.clone()],
+            ladder: None,
+            funding: None,
+            rung_is_goal: false,
+        };
         let change = crate::WatchChange::arm(arming.vet(&rig.pool, &rig.chain).unwrap().unwrap());
         rig.saved.handle_watch(CallId(0), change, None);
         rig.commit();

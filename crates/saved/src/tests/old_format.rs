@@ -39,7 +39,15 @@ fn they_are_converted_even_if_a_crash_leaves_some_behind() {
         let kinds =
             [RecordKind::Package, RecordKind::Ladder, RecordKind::Package, RecordKind::Payment];
         assert!(page.iter().map(|listed| listed.kind).eq(kinds));
-        assert_eq!(page[1].ladder, Some(LadderPosition { rung: 1, rungs: 3, deadline_height: 50 }));
+        assert_eq!(
+            page[1].ladder,
+            Some(LadderPosition {
+                rung: 1,
+                rungs: 3,
+                deadline_height: 50,
+                goal: crate::Goal::Rung
+            })
+        );
         // On this empty chain all are open, and the payment brings its parent back.
         assert_eq!((rig.saved.stats().pooled, rig.pool.len()), (4, 7));
         assert!(rig.disk.records().values().all(|bytes| bytes[0] == 7));

@@ -171,7 +171,12 @@ fn a_part_of_a_waiting_package_has_no_quote() {
     assert!(quote(&mut rig).is_some());
     let rungs = [2_000, 9_000].map(|fee_sat| spend(&[Utxo::of(&parent, 0)], fee_sat).build());
     let (parents, children) = (vec![parent.clone()], rungs.to_vec());
-    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    rig.answer(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 100,
+        rung_is_goal: false,
+    }));
     assert_eq!(rig.state(&parent), Some(PackageState::Waiting));
     assert_eq!(quote(&mut rig), None);
 }
@@ -181,7 +186,12 @@ fn the_quote_for_a_lower_rung_pays_for_the_rung_that_waits() {
     let mut rig = full_relay();
     let rung = |fee_sat| spend(&[coin(0)], fee_sat).build();
     let (parents, children) = (Vec::new(), [500, 9_000].map(rung).to_vec());
-    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+    rig.answer(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 100,
+        rung_is_goal: false,
+    }));
     let quoted_sat = 500 + rig.submit(&[&rung(500)]).unwrap_err().shortfall_sat.unwrap();
     rig.submit(&[&rung(quoted_sat - 1)]).unwrap_err();
     rig.submit(&[&rung(quoted_sat)]).unwrap();

@@ -69,7 +69,12 @@ fn a_replaced_parent_is_never_offered_and_its_ladder_sleeps_until_it_confirms() 
     let (mut rig, [parent, ..]) = (Rig::new(Limits::default()), family());
     let rungs = [2_000, 90_000].map(|fee_sat| child(&parent, fee_sat));
     let (parents, children) = (vec![parent.clone()], rungs.to_vec());
-    rig.call(Request::Ladder(LadderSubmission { parents, children, deadline_height: 4 }));
+    rig.call(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 4,
+        rung_is_goal: true,
+    }));
     rig.settle();
     let rival = spend(&[coin(0)], 9_000).build();
     rig.submit(&[&rival]).unwrap();

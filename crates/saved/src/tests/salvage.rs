@@ -16,6 +16,7 @@ fn ladder() -> Request {
         parents: vec![rescue(0, 1).0],
         children,
         deadline_height: 100,
+        rung_is_goal: false,
     })
 }
 

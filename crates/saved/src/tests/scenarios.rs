@@ -496,7 +496,12 @@ fn a_ladder_on_a_kept_out_fan_pays_only_for_itself() {
     let due_sat = 2 * u64::from(paying(0).vsize());
     let mut submit = |fees_sat: &[u64]| {
         let children = fees_sat.iter().copied().map(paying).collect();
-        let ladder = crate::LadderSubmission { parents: Vec::new(), children, deadline_height: 99 };
+        let ladder = crate::LadderSubmission {
+            parents: Vec::new(),
+            children,
+            deadline_height: 99,
+            rung_is_goal: false,
+        };
         match rig.answer(Request::Ladder(ladder)) {
             Reply::Ladder(Ok(answer)) => {
                 answer.verdict.map(|_| answer.rung).map_err(|refusal| refusal.shortfall_sat)

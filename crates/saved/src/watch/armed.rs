@@ -8,8 +8,9 @@ use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tip, Tx, Txid, rules}
 use ferro_pool::{Pool, Reason, Refusal};
 use ferro_wire::{Reader, WireError};
 
-use super::codec::{Codec, codec_of_fields};
+use super::codec::Codec;
 use crate::disk::format::EncodedTxs;
+use crate::ladder::goal::Goal;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
 use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Timestamp};
@@ -32,6 +33,8 @@ pub struct Arming {
     pub txs: Vec<Tx>,
     /// A ladder's children, cheapest first, and how many blocks after its missing parent one must confirm.
     pub ladder: Option<(Vec<Tx>, u32)>,
+    /// Whether a ladder's rung must confirm even if it takes only anchors from its parents.
+    pub rung_is_goal: bool,
     /// The output that its missing parent spends.
     pub funding: Option<OutPoint>,
 }
@@ -47,6 +50,8 @@ pub struct Armed {
     pub awaited: Vec<Txid>,
     /// A ladder's number of children, and its blocks.
     pub ladder: Option<(u32, u32)>,
+    /// What that ladder pays for.
+    pub goal: Goal,
     /// The tip when it was first armed, or 0 if an earlier release armed it.
     pub(super) height: u32,
     /// Left encoded, so that a start need not hash them.
@@ -55,7 +60,18 @@ pub struct Armed {
     twins: Box<[u8]>,
 }
 
-codec_of_fields!(Armed: funding, txids, awaited, ladder, txs, height, twins);
+/// A row's kind says whether a goal comes first.
+impl Codec for Armed {
+    fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
+        self.ladder.write(self.awaited.write(self.txids.write(self.funding.write(bytes))));
+        self.twins.write(self.height.write(self.txs.write(bytes)))
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let (armed, (height, twins)) = (Self::read_without_height(reader)?, Codec::read(reader)?);
+        Ok(Self { height, twins, ..armed })
+    }
+}
 
 /// What keeps an armed record from firing, once no parent is missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +112,7 @@ impl Arming {
             txids: all().map(Tx::txid).collect(),
             awaited: self.missing_parents(pool, chain),
             ladder: self.ladder.as_ref().map(|(children, blocks)| (children.len() as u32, *blocks)),
+            goal: Goal::of(&self.txs, children, self.rung_is_goal, chain),
             height: chain.tip().height,
             txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
             twins: Box::default(),
@@ -209,7 +226,8 @@ impl Armed {
         let mut txs = txs.filter(fits).ok_or(WireError::Invalid("armed record"))?;
         let ladder =
             self.ladder.map(|(count, blocks)| (txs.split_off(txs.len() - count as usize), blocks));
-        reader.finish().map(|()| Arming { txs, ladder, funding: self.funding })
+        let (rung_is_goal, funding) = (self.goal == Goal::Rung, self.funding);
+        reader.finish().map(|()| Arming { txs, ladder, rung_is_goal, funding })
     }
 
     /// What it [opens](Self::open) to, with the stamp and the index of its row.
@@ -218,7 +236,7 @@ impl Armed {
         let (funding, awaited) = (self.funding, self.awaited[..].into());
         let fuse = Fuse { armed_at, blocks, funding, awaited, ..Fuse::default() };
         let twins = decoded(&self.twins);
-        Fired { txs: arming.txs, children, twins, fuse, index }
+        Fired { txs: arming.txs, children, goal: self.goal, twins, fuse, index }
     }
 
     /// That its funding goes to its missing parent, or else that it gets the first coin which it does not create.
@@ -241,13 +259,15 @@ impl Armed {
     /// Whether it asks for the same, whichever parents have come meanwhile.
     pub(super) fn repeats(&self, earlier: &Self) -> bool {
         (self.funding, self.ladder, &self.txs) == (earlier.funding, earlier.ladder, &earlier.txs)
+            && earlier.goal.repeated(self.goal) == earlier.goal
     }
 
     /// A repeat waits for the same parents as the arming before it, counts from the same block, and keeps
-    /// its witnesses.
+    /// its goal and its witnesses.
     pub(super) fn follow(&mut self, earlier: &Self) {
         let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
         (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
+        self.goal = earlier.goal.repeated(self.goal);
         let mut others =
             [&earlier.twins, &earlier.txs, &self.twins].map(|txs| decoded(txs)).concat();
         others.sort_by_key(Tx::weight);
@@ -265,7 +285,8 @@ impl Armed {
 
     pub(super) fn read_without_height(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let ((funding, txids), (awaited, (ladder, txs))) = Codec::read(reader)?;
-        Ok(Self { funding, txids, awaited, ladder, txs, height: 0, twins: Box::default() })
+        let (goal, height, twins) = Default::default();
+        Ok(Self { funding, txids, awaited, ladder, goal, txs, height, twins })
     }
 
     pub(super) fn lacks_awaited_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {

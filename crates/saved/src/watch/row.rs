@@ -10,6 +10,7 @@ use super::armed::{Armed, Arming};
 use super::codec::{Codec, codec_of_fields};
 use super::slots::Slot;
 use crate::Timestamp;
+use crate::ladder::goal::Goal;
 use crate::record::Fired;
 
 /// The table's part of the store. A lone node writes in order of key, so the mark follows the findings.
@@ -281,7 +282,8 @@ impl Item {
         let flag = if stamp.is_some() { HAS_STAMP } else { 0 };
         match self {
             Self::Watch(outpoint) => outpoint.write(bytes.u8(flag)),
-            Self::Armed(armed) => armed.write(bytes.u8(flag | 2)),
+            Self::Armed(armed) if armed.goal == Goal::Rung => armed.write(bytes.u8(flag | 2)),
+            Self::Armed(armed) => armed.write(bytes.u8(flag | 7).u8(armed.goal as u8)),
             Self::Tombstone(Removal::Watch(outpoint)) => outpoint.write(bytes.u8(flag | 3)),
             Self::Tombstone(Removal::Armed(txid)) => txid.write(bytes.u8(flag | 4)),
             Self::Tombstone(Removal::Channel(funding)) => funding.write(bytes.u8(flag | 5)),
@@ -306,6 +308,11 @@ impl Codec for Stamped {
             4 => Item::Tombstone(Removal::Armed(Codec::read(reader)?)),
             5 => Item::Tombstone(Removal::Channel(Codec::read(reader)?)),
             6 => Item::HandOver(Codec::read(reader)?),
+            7 => {
+                let (goal, mut armed) = (Goal::read(reader)?, Box::new(Armed::read(reader)?));
+                armed.goal = goal;
+                Item::Armed(armed)
+            }
             _ => return Err(WireError::Invalid("kind of row")),
         };
         let stamp = (kind & HAS_STAMP != 0).then(|| reader.u64().map(Timestamp));

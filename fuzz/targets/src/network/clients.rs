@@ -26,7 +26,12 @@ impl World {
                 let parents: Vec<Tx> = txs.into_iter().take(kind - 9).collect();
                 let children = self.wallet.rungs(&parents, choices);
                 let deadline_height = choices.number() as u32;
-                Call::Ladder(LadderSubmission { parents, children, deadline_height })
+                Call::Ladder(LadderSubmission {
+                    parents,
+                    children,
+                    deadline_height,
+                    rung_is_goal: false,
+                })
             }
             (12, Some(txid)) => Call::PackageStatus(*txid),
             (13, Some(txid)) => {

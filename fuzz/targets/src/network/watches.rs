@@ -30,7 +30,12 @@ impl World {
                 let txs = Vec::from_iter(txs.into_iter().skip(choices.below(2)));
                 let rungs = choices.flag().then(|| self.wallet.rungs(&txs, choices));
                 let ladder = rungs.map(|rungs| (rungs, choices.number() as u32));
-                Call::Arm(Arming { txs, ladder, funding: choices.pick(&coins).copied() })
+                Call::Arm(Arming {
+                    txs,
+                    ladder,
+                    funding: choices.pick(&coins).copied(),
+                    rung_is_goal: false,
+                })
             }
             _ => match self.damaged_export(choices).as_deref().and_then(WatchChange::import) {
                 Some(Ok(change)) => Call::Watch(change),

@@ -6,7 +6,7 @@ use ferro_pool::{Reason, Refusal};
 use serde::Serialize;
 use serde_with::skip_serializing_none;
 
-use super::submit::{MAXBURNAMOUNT, check_burns, package};
+use super::submit::{MAXBURNAMOUNT, RUNG_IS_GOAL, check_burns, package};
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Id, verdict};
@@ -57,6 +57,7 @@ pub(super) const METHODS: &[Method] = &[
             ),
             FUNDING,
             MAXBURNAMOUNT,
+            RUNG_IS_GOAL,
         ],
         result: "that of `armpackage`, for the first rung.",
         plan: |args| {
@@ -71,7 +72,7 @@ pub(super) const METHODS: &[Method] = &[
             CHANNEL,
             Param::optional("after", Kind::Number, "0", "the `next` of the page before"),
         ],
-        result: "`{armed: [{txids, missing, children?, blocks?}], next?}`. `missing` are the parents that \
+        result: "`{armed: [{txids, missing, children?, blocks?, goal?}], next?}`. `missing` are the parents that \
                  were missing when it was armed.",
         plan: listarmed,
     },
@@ -95,7 +96,8 @@ fn arm(args: &Args, txs: Vec<Tx>, ladder: Option<(Vec<Tx>, u32)>) -> Result<Plan
     let all = || txs.iter().chain(ladder.iter().flat_map(|(children, _)| children));
     check_burns(args, all())?;
     let shown = Vec::from_iter(all().take(txs.len() + 1).cloned());
-    let arming = Arming { txs, ladder, funding: args.optional("funding")? };
+    let rung_is_goal = ladder.is_some() && args.optional("rung_is_goal")?.unwrap_or(false);
+    let arming = Arming { txs, ladder, rung_is_goal, funding: args.optional("funding")? };
     Ok(Plan::submit(args.routed(Call::Arm(arming)), move |reply| {
         let verdict = match reply {
             Reply::Saved(SavedReply::Watching(Ok(_))) => {
@@ -121,6 +123,7 @@ struct Listed {
     missing: Vec<Id>,
     children: Option<Vec<Id>>,
     blocks: Option<u32>,
+    goal: Option<&'static str>,
 }
 
 fn listarmed(args: &Args) -> Result<Plan, RpcError> {
@@ -163,6 +166,7 @@ impl Listed {
             missing: ids(&armed.awaited),
             children: armed.ladder.map(|_| ids(armed.child_txids())),
             blocks: armed.ladder.map(|(_, blocks)| blocks),
+            goal: armed.ladder.map(|_| armed.goal.as_str()),
         }
     }
 }

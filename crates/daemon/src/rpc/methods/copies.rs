@@ -56,7 +56,7 @@ pub(super) const METHODS: &[Method] = &[
              leader gives -28",
         )],
         result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
-                 deadline_height}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
+                 deadline_height, goal}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
                  total, unreadable?, store?: {id, position, complete, runs?, members?}}`. `id` is the same on every \
                  node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `watches` or \
                  `removals`. \
@@ -318,6 +318,7 @@ pub(in crate::rpc) struct Ladder {
     rung: usize,
     rungs: usize,
     deadline_height: u32,
+    goal: &'static str,
 }
 
 impl Page {
@@ -423,7 +424,8 @@ impl Entry {
 impl Ladder {
     pub fn of(listed: &Listed) -> Option<Self> {
         let it = listed.ladder?;
-        Some(Self { rung: it.rung, rungs: it.rungs, deadline_height: it.deadline_height })
+        let goal = it.goal.as_str();
+        Some(Self { rung: it.rung, rungs: it.rungs, deadline_height: it.deadline_height, goal })
     }
 }
 

@@ -21,6 +21,12 @@ const MAXFEERATE: Param = Param::optional(
     "0.10",
     "the highest feerate that any one transaction may pay; 0 turns this fee cap off",
 );
+pub(super) const RUNG_IS_GOAL: Param = Param::optional(
+    "rung_is_goal",
+    Kind::Boolean,
+    "false",
+    "climb until a rung confirms, even if the rungs take only anchors from `parents`",
+);
 pub(super) const MAXBURNAMOUNT: Param = Param::optional(
     "maxburnamount",
     Kind::Amount,
@@ -53,9 +59,10 @@ pub(super) const METHODS: &[Method] = &[
     Method {
         name: "submitladder",
         about: "Saves a ladder: alternative children of the same parents at rising fees, called \
-                rungs. The node shows the network only the cheapest rung that would make the next \
-                block, and climbs to meet the deadline. Error -8 unless each child double-spends, \
-                and can replace, the children before it.",
+                rungs. The node shows the network only the cheapest rung that gets its goal into the \
+                next block, and climbs to meet the deadline. The goal is the unconfirmed `parents` \
+                if the rungs take only anchors from them, and otherwise a rung. Error -8 unless \
+                each child double-spends, and can replace, the children before it.",
         params: &[
             Param::required(
                 "parents",
@@ -65,6 +72,7 @@ pub(super) const METHODS: &[Method] = &[
             Param::required("children", Kind::Array, "1 to 64 rungs in hex, cheapest first"),
             Param::required("deadline_height", Kind::Number, "the height to be confirmed by"),
             MAXBURNAMOUNT,
+            RUNG_IS_GOAL,
         ],
         result: "that of `submitpackage`, for the starting rung, or for the dearest if all are \
                  refused.",
@@ -127,6 +135,7 @@ fn submitladder(args: &Args) -> Result<Plan, RpcError> {
         parents: txs.clone(),
         children: children.clone(),
         deadline_height: args.required("deadline_height")?,
+        rung_is_goal: args.optional("rung_is_goal")?.unwrap_or(false),
     };
     Ok(Plan::submit(args.routed(Call::Ladder(ladder)), move |reply| match reply {
         Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { rung, verdict }))) => {

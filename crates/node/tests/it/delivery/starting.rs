@@ -15,7 +15,8 @@ fn a_starting_node_hands_its_fired_justices_to_the_builders() {
     let cheats = Vec::from_iter((0..200).map(|coin| payment(coin, 1_000)));
     let justice = |cheat| TxBuilder::new([Utxo::of(cheat, 0)]).fee_sat(5_000).build();
     for cheat in &cheats {
-        let arming = Arming { txs: vec![justice(cheat)], ladder: None, funding: None };
+        let arming =
+            Arming { txs: vec![justice(cheat)], ladder: None, funding: None, rung_is_goal: false };
         rig.call(1, Call::Arm(arming));
     }
     run_ms(&mut rig, 1_000);

@@ -70,7 +70,12 @@ fn a_ladder_that_has_just_fired_does_not_outbid_its_bump() {
     for (fired_ms, late_ms) in [(20, 0), (20, 120), (100, 0), (100, 30), (100, 120)] {
         let (mut group, cheat) = (Group::new(23), spend(Utxo::genesis(1), 500));
         let (rungs, bump) = (rungs_on(&Utxo::of(&cheat, 0)), spend(Utxo::of(&cheat, 0), 2_500));
-        group.arm(Arming { txs: Vec::new(), ladder: Some((rungs.clone(), 99)), funding: None });
+        group.arm(Arming {
+            txs: Vec::new(),
+            ladder: Some((rungs.clone(), 99)),
+            funding: None,
+            rung_is_goal: false,
+        });
         group.run_ms(500);
         let [leader, followers @ ..] = group.roles();
         let after = group.rig.node(leader).committed();

@@ -27,7 +27,12 @@ fn a_follower_that_is_late_for_a_block_raises_no_ladder() {
 fn a_ladder_that_fires_without_a_leader_starts_on_an_acceptable_rung() {
     let (mut group, cheat) = (Group::new(9), spend(Utxo::genesis(1), 500));
     let (rungs, sweep) = (rungs_on(&Utxo::of(&cheat, 0)), spend(Utxo::of(&cheat, 0), 5_000));
-    group.arm(Arming { txs: Vec::new(), ladder: Some((rungs.clone(), 99)), funding: None });
+    group.arm(Arming {
+        txs: Vec::new(),
+        ladder: Some((rungs.clone(), 99)),
+        funding: None,
+        rung_is_goal: false,
+    });
     group.run_ms(500);
     group.roles()[..2].iter().for_each(|host| group.rig.kill(*host, 0));
     group.run_ms(3_000);
@@ -225,7 +230,12 @@ fn an_armed_ladder_does_not_outbid_a_bump_that_brings_its_parent() {
     for (has_leader, blocks) in [(true, 1), (false, 1), (false, 99)] {
         let (mut group, cheat) = (Group::new(26), spend(Utxo::genesis(1), 500));
         let (rungs, bump) = (rungs_on(&Utxo::of(&cheat, 0)), spend(Utxo::of(&cheat, 0), 3_000));
-        group.arm(Arming { txs: Vec::new(), ladder: Some((rungs, blocks)), funding: None });
+        group.arm(Arming {
+            txs: Vec::new(),
+            ladder: Some((rungs, blocks)),
+            funding: None,
+            rung_is_goal: false,
+        });
         group.run_ms(500);
         let [leader, follower, survivor] = group.roles();
         let routing = Routing { after: group.rig.node(leader).committed(), is_parked: !has_leader };

@@ -10,7 +10,12 @@ fn a_member_says_that_it_cannot_apply_an_entry_and_goes_on_once_it_can() {
     for failures in [1, u64::MAX] {
         let (mut group, cheat) = (Group::new(4), spend(Utxo::genesis(1), 500));
         let (justice, funding) = (spend(Utxo::of(&cheat, 0), 5_000), genesis_outpoint(1));
-        group.arm(Arming { txs: vec![justice.clone()], ladder: None, funding: Some(funding) });
+        group.arm(Arming {
+            txs: vec![justice.clone()],
+            ladder: None,
+            funding: Some(funding),
+            rung_is_goal: false,
+        });
         group.run_ms(1_000);
         let ([.., member], later) = (group.roles(), spend(Utxo::genesis(2), 1_000));
         let disk = group.rig.hosts[member].saved.reader();

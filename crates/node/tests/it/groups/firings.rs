@@ -14,7 +14,12 @@ fn abandonarmed_leaves_a_record_that_has_just_fired() {
         let coins = [Utxo::of(&cheat, 0), Utxo::genesis(100 + coin)];
         let rung = |rung: u32| TxBuilder::new(coins.clone()).fee_sat(1_000 << rung).build();
         let ladder = Some((Vec::from_iter((0..4).map(rung)), 50));
-        group.arm(Arming { txs: Vec::new(), ladder, funding: Some(genesis_outpoint(coin)) });
+        group.arm(Arming {
+            txs: Vec::new(),
+            ladder,
+            funding: Some(genesis_outpoint(coin)),
+            rung_is_goal: false,
+        });
         group.mine(vec![cheat]);
         assert_eq!(group.state(group.roles()[0], &rung(0)), Some(PackageState::Pooled));
         group.call_leader(Call::Watch(WatchChange::disarm_channel(genesis_outpoint(coin))));
@@ -34,7 +39,12 @@ fn a_bump_ends_a_record_that_has_just_fired() {
     for coin in 0..6 {
         let coins = [Utxo::genesis(coin), Utxo::genesis(100 + coin)];
         let claim = TxBuilder::new(coins.clone()).fee_sat(1_000).build();
-        group.arm(Arming { txs: vec![claim.clone()], ladder: None, funding: None });
+        group.arm(Arming {
+            txs: vec![claim.clone()],
+            ladder: None,
+            funding: None,
+            rung_is_goal: false,
+        });
         group.run_ms(20);
         assert_eq!(group.state(group.roles()[0], &claim), Some(PackageState::Pooled));
         assert!(group.submit(&spend(coins[0].clone(), 3_000)));
@@ -48,7 +58,12 @@ fn justice_of(cheat: &Tx) -> (Tx, Arming) {
     let justice = spend(Utxo::of(cheat, 0), 5_000);
     (
         justice.clone(),
-        Arming { txs: vec![justice], ladder: None, funding: Some(genesis_outpoint(1)) },
+        Arming {
+            txs: vec![justice],
+            ladder: None,
+            funding: Some(genesis_outpoint(1)),
+            rung_is_goal: false,
+        },
     )
 }
 

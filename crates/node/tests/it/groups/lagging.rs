@@ -6,7 +6,12 @@ fn arm_a_justice(group: &mut Group, fee_coin: Option<Utxo>, cheat: &Tx) -> Vec<T
     let justice = TxBuilder::new([Utxo::of(cheat, 0)].into_iter().chain(fee_coin));
     let rungs =
         Vec::from_iter((0..20).map(|rung| justice.clone().fee_sat(1_000 + 500 * rung).build()));
-    group.arm(Arming { txs: Vec::new(), ladder: Some((rungs.clone(), 6)), funding: None });
+    group.arm(Arming {
+        txs: Vec::new(),
+        ladder: Some((rungs.clone(), 6)),
+        funding: None,
+        rung_is_goal: false,
+    });
     group.run_ms(1_000);
     rungs
 }

@@ -59,7 +59,8 @@ fn a_late_arming_does_not_pass_an_abandonment_that_is_being_committed() {
         let routing = Routing { after: group.rig.node(leader).committed(), is_parked: false };
         group.rig.call(leader, Call::Routed(routing, Call::Abandon(justice.txid()).into()));
         group.run_ms(late_ms);
-        let arming = Arming { txs: vec![justice.clone()], ladder: None, funding: None };
+        let arming =
+            Arming { txs: vec![justice.clone()], ladder: None, funding: None, rung_is_goal: false };
         group.rig.call(leader, Call::Routed(routing, Call::Arm(arming).into()));
         group.run_ms(1_000);
         assert_eq!(group.state(leader, &justice), None, "{late_ms}");
@@ -71,7 +72,12 @@ fn a_bump_is_void_until_its_router_has_heard_of_the_arming() {
     let (mut group, cheat) = (Group::new(27), spend(Utxo::genesis(1), 500));
     let (rungs, bump) = (rungs_on(&Utxo::of(&cheat, 0)), spend(Utxo::of(&cheat, 0), 3_000));
     let mut after = group.rig.node(group.roles()[0]).committed();
-    group.arm(Arming { txs: Vec::new(), ladder: Some((rungs, 2)), funding: None });
+    group.arm(Arming {
+        txs: Vec::new(),
+        ladder: Some((rungs, 2)),
+        funding: None,
+        rung_is_goal: false,
+    });
     let txs = vec![cheat.clone(), bump.clone()];
     let call = || Submission { txs: txs.clone(), max_feerate: None, by_courier: true };
     let routed =

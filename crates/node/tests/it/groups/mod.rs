@@ -133,5 +133,10 @@ fn package(tx: &Tx) -> Call {
 }
 
 fn ladder(rungs: &[Tx], deadline_height: u32) -> Call {
-    Call::Ladder(LadderSubmission { parents: Vec::new(), children: rungs.into(), deadline_height })
+    Call::Ladder(LadderSubmission {
+        parents: Vec::new(),
+        children: rungs.into(),
+        deadline_height,
+        rung_is_goal: false,
+    })
 }

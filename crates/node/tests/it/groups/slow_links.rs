@@ -8,7 +8,7 @@ fn a_group_commits_while_it_adopts_more_firings_than_its_links_carry_in_a_second
     let cheats = Vec::from_iter((0..300).map(|coin| spend(Utxo::genesis(coin), 500)));
     for cheat in &cheats {
         let justice = TxBuilder::new([Utxo::of(cheat, 0)]).fee_sat(50_000).pad(10_000).build();
-        group.arm(Arming { txs: vec![justice], ladder: None, funding: None });
+        group.arm(Arming { txs: vec![justice], ladder: None, funding: None, rung_is_goal: false });
     }
     group.rig.group_byte_time = Duration::from_micros(1);
     group.mine(cheats);

@@ -8,7 +8,12 @@ fn a_sole_survivor_fires_an_arming_that_it_does_not_know_to_be_committed() {
         let (mut group, cheat) = (Group::new(10), spend(Utxo::genesis(1), 500));
         let ([leader, survivor, third], rungs) = (group.roles(), rungs_on(&Utxo::of(&cheat, 0)));
         group.rig.kill(third, 0);
-        group.arm(Arming { txs: Vec::new(), ladder: Some((rungs.clone(), 3)), funding: None });
+        group.arm(Arming {
+            txs: Vec::new(),
+            ladder: Some((rungs.clone(), 3)),
+            funding: None,
+            rung_is_goal: false,
+        });
         group.rig.cut(survivor, leader);
         group.rig.kill(leader, 0);
         if restarts {

@@ -28,7 +28,8 @@ fn rungs_on(coin: Utxo) -> Vec<Tx> {
 
 fn submit(world: &mut World, parents: &[&Tx], children: Vec<Tx>) {
     let parents = parents.iter().copied().cloned().collect();
-    let ladder = LadderSubmission { parents, children, deadline_height: FAR_DEADLINE };
+    let ladder =
+        LadderSubmission { parents, children, deadline_height: FAR_DEADLINE, rung_is_goal: false };
     world.rig.call(world.wallet, Call::Ladder(ladder));
     world.run_s(10);
 }

@@ -27,7 +27,12 @@ fn arm_a_justice(world: &mut World, delay: u32) -> Tx {
     let cheat = TxBuilder::new([Utxo::genesis(0)]).build();
     let justice = TxBuilder::new([Utxo::of(&cheat, 0)]).sequence(delay);
     world.rungs = (0..8).map(|rung| justice.clone().fee_sat(1_000 << rung).build()).collect();
-    let arming = Arming { txs: Vec::new(), ladder: Some((world.rungs.clone(), 6)), funding: None };
+    let arming = Arming {
+        txs: Vec::new(),
+        ladder: Some((world.rungs.clone(), 6)),
+        funding: None,
+        rung_is_goal: false,
+    };
     world.rig.call(world.wallet, Call::Arm(arming));
     world.run_s(1);
     cheat

@@ -123,7 +123,8 @@ fn a_ladder_that_has_confirmed_can_be_armed_again() {
     let mut world = World::new(1, 4, 1);
     let ladder = Some((world.rungs.clone(), FAR_DEADLINE));
     world.mine_at(0, Some(vec![world.parent.clone(), world.rungs[1].clone()]));
-    let arming = Arming { txs: vec![world.parent.clone()], ladder, funding: None };
+    let arming =
+        Arming { txs: vec![world.parent.clone()], ladder, funding: None, rung_is_goal: false };
     world.rig.call(world.wallet, Call::Arm(arming));
     world.run_s(3);
     let (_, reply) = world.rig.replies.pop_back().unwrap();

@@ -70,7 +70,7 @@ impl World {
 
     pub fn submit(&mut self, deadline_height: u32) {
         let (parents, children) = (vec![self.parent.clone()], self.rungs.clone());
-        let ladder = LadderSubmission { parents, children, deadline_height };
+        let ladder = LadderSubmission { parents, children, deadline_height, rung_is_goal: false };
         self.rig.call(self.wallet, Call::Ladder(ladder));
         self.run_ms(0);
     }

@@ -54,7 +54,12 @@ impl History {
         }
         let record =
             Record::ladder(&[paired, parents.clone()].concat(), &children, deadline_height);
-        let call = Call::Ladder(LadderSubmission { parents, children, deadline_height });
+        let call = Call::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height,
+            rung_is_goal: true,
+        });
         self.save(call, record, None);
     }
 

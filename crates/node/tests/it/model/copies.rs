@@ -74,7 +74,8 @@ impl Trial for Copies {
         copies.run_for(REST);
         for host in copies.holders() {
             let (parents, children) = (vec![copies.parent.clone()], copies.rungs.clone());
-            let ladder = LadderSubmission { parents, children, deadline_height: 1_000 };
+            let ladder =
+                LadderSubmission { parents, children, deadline_height: 1_000, rung_is_goal: false };
             copies.rig.call(host, Call::Ladder(ladder));
         }
         copies.run_for(REST);

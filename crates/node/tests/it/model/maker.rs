@@ -132,11 +132,11 @@ impl Maker<'_> {
         let funding = parent.outpoints().next();
         if self.rng.random() {
             let ladder = Some((self.ladder_on(parent).1, self.blocks()));
-            return Arming { txs: Vec::new(), ladder, funding };
+            return Arming { txs: Vec::new(), ladder, funding, rung_is_goal: false };
         }
         let mut txs = vec![parent];
         self.add_descendants(&mut txs);
-        Arming { txs: txs.split_off(1), ladder: None, funding }
+        Arming { txs: txs.split_off(1), ladder: None, funding, rung_is_goal: false }
     }
 
     /// The blocks that an armed ladder has.

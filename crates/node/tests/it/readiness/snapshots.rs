@@ -397,7 +397,12 @@ fn a_node_with_damaged_coins_saves_offers_and_climbs_until_it_has_new_ones() {
             |fee_sat| TxBuilder::new([Utxo::of(&parent, 0)]).version(3).fee_sat(fee_sat).build();
         let children = [1_000, 2_000, 4_000, 8_000, 16_000].map(rung).to_vec();
         let (first, top) = (children[0].txid(), children[4].txid());
-        let ladder = LadderSubmission { parents: vec![parent], children, deadline_height: 13 };
+        let ladder = LadderSubmission {
+            parents: vec![parent],
+            children,
+            deadline_height: 13,
+            rung_is_goal: false,
+        };
         rig.reply_to(1, Call::Ladder(ladder));
         assert!(rig.happens(2, |rig| rig.node(0).pool().contains(&first)));
         rig.mine(0, 1);

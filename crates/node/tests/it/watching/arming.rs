@@ -57,7 +57,7 @@ impl World {
         } else {
             (Vec::new(), Some((rungs.clone(), 6)))
         };
-        let arming = Arming { txs, ladder, funding: Some(funding.outpoint) };
+        let arming = Arming { txs, ladder, funding: Some(funding.outpoint), rung_is_goal: false };
         self.channels.push(Channel {
             cheat,
             honest_close,
@@ -191,7 +191,9 @@ fn what_an_absent_member_fires_of_an_abandoned_channel_ends_when_it_returns() {
     }));
     for (justice, _) in &states {
         let (txs, funding) = (vec![justice.clone()], Some(funding.outpoint));
-        world.until_done(|| Call::Arm(Arming { txs: txs.clone(), ladder: None, funding }));
+        world.until_done(|| {
+            Call::Arm(Arming { txs: txs.clone(), ladder: None, funding, rung_is_goal: false })
+        });
     }
     world.until_sure(3);
     world.rig.stop(3);

@@ -83,7 +83,7 @@ fn a_count_does_not_end_within_the_delay_of_the_ladder_s_own_parent() {
 fn a_ladder_that_cannot_climb_follows_its_unconfirmed_parent() {
     let mut rig = rig();
     let ladder = Some((vec![justice(1_000).build()], 50));
-    rig.arm(Arming { txs: Vec::new(), ladder, funding: None });
+    rig.arm(Arming { txs: Vec::new(), ladder, funding: None, rung_is_goal: false });
     assert!(rig.relay(&[&cheat()]));
     rig.settle();
     for (block, deadline) in [(&[][..], 52), (&[], 53), (&[&cheat()], 53), (&[], 53)] {

@@ -14,7 +14,7 @@ fn twins(calls: impl Fn(&mut Rig)) -> [[Rig; 2]; 2] {
 
 pub(super) fn submitted(arming: Arming, deadline_height: u32) -> Request {
     let (parents, (children, _)) = (arming.txs, arming.ladder.unwrap());
-    Request::Ladder(LadderSubmission { parents, children, deadline_height })
+    Request::Ladder(LadderSubmission { parents, children, deadline_height, rung_is_goal: false })
 }
 
 fn of_channel(rung: impl Fn(u64) -> TxBuilder) -> Arming {

@@ -151,7 +151,12 @@ fn an_arming_follows_another_of_the_same_transaction_whatever_the_clock() {
     let (mut rig, claim) = (Rig { skew: MINUTE, ..rig() }, justice(1_000).build());
     let children = [1_000, 5_000].map(|fee_sat| spend(&[Utxo::of(&claim, 0)], fee_sat).build());
     for child in &children {
-        rig.arm(Arming { txs: vec![claim.clone(), child.clone()], ladder: None, funding: None });
+        rig.arm(Arming {
+            txs: vec![claim.clone(), child.clone()],
+            ladder: None,
+            funding: None,
+            rung_is_goal: false,
+        });
         rig.skew = Duration::ZERO;
         rig.restart();
     }

@@ -27,13 +27,18 @@ fn justice(fee_sat: u64) -> TxBuilder {
 }
 
 fn package(tx: &Tx) -> Arming {
-    Arming { txs: vec![tx.clone()], ladder: None, funding: Some(coin(0).outpoint) }
+    Arming {
+        txs: vec![tx.clone()],
+        ladder: None,
+        funding: Some(coin(0).outpoint),
+        rung_is_goal: false,
+    }
 }
 
 /// Its rungs pay 1,000 to 20,000 sat.
 fn ladder(rung: impl Fn(u64) -> TxBuilder, blocks: u32) -> Arming {
     let children = (1..=20).map(|number| rung(1_000 * number).build()).collect();
-    Arming { txs: Vec::new(), ladder: Some((children, blocks)), funding: None }
+    Arming { txs: Vec::new(), ladder: Some((children, blocks)), funding: None, rung_is_goal: false }
 }
 
 fn watch() -> WatchChange {

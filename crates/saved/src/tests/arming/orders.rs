@@ -60,7 +60,12 @@ fn rows_without_stamps_follow_their_own_backup_s_records_and_yield_to_a_later_ba
 fn what_fires_in_a_restore_yields_to_the_calls_after_its_arming() {
     let first = justice(1_000).build();
     let (parents, (children, _)) = (Vec::new(), ladder(justice, 0).ladder.unwrap());
-    let hurry = Request::Ladder(LadderSubmission { parents, children, deadline_height: 20 });
+    let hurry = Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 20,
+        rung_is_goal: false,
+    });
     let (abandon, bump) = (Request::Abandon(first.txid()), lone(&justice(50_000).build()));
     for (call, deadline) in [(abandon, None), (bump, None), (hurry, Some(20))] {
         let with_cheat = |mut rig: Rig| {

@@ -24,7 +24,12 @@ fn arming_a_submitted_ladder_gives_the_new_deadline() {
     for mut rig in lone_and_leader() {
         rig.mine(&[&cheat()]);
         let (parents, (children, _)) = (Vec::new(), ladder(justice, 0).ladder.unwrap());
-        rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 100 }));
+        rig.answer(Request::Ladder(LadderSubmission {
+            parents,
+            children,
+            deadline_height: 100,
+            rung_is_goal: false,
+        }));
         rig.arm(ladder(justice, 8));
         assert_eq!((rig.deadline(), rig.rows()), (9, (0, 0)));
     }

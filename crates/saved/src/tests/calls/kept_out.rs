@@ -64,7 +64,8 @@ fn a_ladder_starts_on_a_rung_that_replaces_a_kept_out_record() {
     rig.submit(&[&payment(2_000)]).unwrap();
     let mut verdict = |fees_sat: [u64; 3]| {
         let (parents, children) = (Vec::new(), fees_sat.map(payment).to_vec());
-        let ladder = LadderSubmission { parents, children, deadline_height: 100 };
+        let ladder =
+            LadderSubmission { parents, children, deadline_height: 100, rung_is_goal: false };
         let Reply::Ladder(Ok(answer)) = rig.answer(Request::Ladder(ladder)) else { panic!() };
         (answer.rung, answer.verdict.is_ok())
     };
@@ -96,7 +97,12 @@ fn calls_around_a_kept_out_payment_are_judged_as_if_each_were_answered_first() {
     let child = |fee_sat| lone(&spend(&[Utxo::of(&old, 0)], fee_sat).build());
     let bump = |fee_sat| spend(&[coin(0)], fee_sat).outputs(2).build();
     let (parents, children) = (Vec::new(), [2_000, 4_000, 8_000].map(bump).to_vec());
-    let ladder = Request::Ladder(LadderSubmission { parents, children, deadline_height: 100 });
+    let ladder = Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 100,
+        rung_is_goal: false,
+    });
     let stories = [
         ([lone(&bump(2_000)), child(3_500)], None),
         ([child(4_000), lone(&bump(2_000))], None),

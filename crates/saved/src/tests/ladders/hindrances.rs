@@ -21,6 +21,7 @@ impl Rig {
             parents,
             children,
             deadline_height: deadline,
+            rung_is_goal: false,
         }))
     }
 

@@ -17,7 +17,12 @@ impl Rig {
 fn a_ladder_does_not_outbid_a_parked_bump_that_cannot_be_read() {
     let mut rig = Rig::leader();
     let (parents, children) = (Vec::new(), Vec::from([1_000, 90_000].map(payment)));
-    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 50 }));
+    rig.answer(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 50,
+        rung_is_goal: false,
+    }));
     rig.route(lone(&payment(9_000)), 1, true);
     rig.settle();
     rig.log().notes.clear();
@@ -31,7 +36,12 @@ fn a_ladder_does_not_outbid_a_parked_bump_that_cannot_be_read() {
 fn a_firing_that_cannot_be_read_at_first_still_ends_with_its_row() {
     let (mut leader, mut member, cheat) = (Rig::leader(), Rig::leader(), payment(500));
     let (justice, funding) = (spend(&[Utxo::of(&cheat, 0)], 900).build(), coin(0).outpoint);
-    let arming = Arming { txs: vec![justice.clone()], ladder: None, funding: Some(funding) };
+    let arming = Arming {
+        txs: vec![justice.clone()],
+        ladder: None,
+        funding: Some(funding),
+        rung_is_goal: false,
+    };
     let arming = WatchChange::arm(arming.vet(&leader.pool, &leader.chain).unwrap().unwrap());
     for change in [arming.clone(), arming, WatchChange::disarm_channel(funding)] {
         leader.saved.handle_watch(CallId(0), change, None);

@@ -164,7 +164,12 @@ fn a_beaten_ancestor_of_one_rung_stops_no_ladder() {
     let rungs = [(1, 1_000), (2, 2_000), (1, 9_000)]
         .map(|(count, fee_sat)| spend(&coins[..count], fee_sat).build());
     let (parents, children) = (Vec::new(), rungs.to_vec());
-    rig.answer(Request::Ladder(LadderSubmission { parents, children, deadline_height: 3 }));
+    rig.answer(Request::Ladder(LadderSubmission {
+        parents,
+        children,
+        deadline_height: 3,
+        rung_is_goal: false,
+    }));
     rig.submit(&[&spend(&[coin(0)], 50_000).build()]).unwrap();
     rig.mine(&[]);
     assert!(rig.pool.contains(&rungs[2].txid()));

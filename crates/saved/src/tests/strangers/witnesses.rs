@@ -26,7 +26,12 @@ fn a_repeat_keeps_the_lighter_witness_in_either_order() {
             assert!(rig.relay(&[&heavy]));
             for tx in order {
                 let (parents, children) = (Vec::new(), vec![tx.clone()]);
-                let ladder = LadderSubmission { parents, children, deadline_height: 100 };
+                let ladder = LadderSubmission {
+                    parents,
+                    children,
+                    deadline_height: 100,
+                    rung_is_goal: false,
+                };
                 match is_ladder {
                     true => assert!(rig.answer(Request::Ladder(ladder)).refusal().is_none()),
                     false => _ = rig.submit(&[tx]).unwrap(),

@@ -98,7 +98,12 @@ impl Channel {
                 if let rungs @ [_, _, ..] = self.children(record) =>
             {
                 let (parents, children) = (vec![self.parent.clone()], rungs.to_vec());
-                Call::Ladder(LadderSubmission { parents, children, deadline_height })
+                Call::Ladder(LadderSubmission {
+                    parents,
+                    children,
+                    deadline_height,
+                    rung_is_goal: false,
+                })
             }
             (Ask::Submit(record), _) => {
                 submission(&[self.parent.clone(), self.children(record)[0].clone()])
@@ -111,7 +116,7 @@ impl Channel {
                     [justice] => (vec![justice.clone()], None),
                     rungs => (Vec::new(), Some((rungs.to_vec(), JUSTICE_BLOCKS))),
                 };
-                Call::Arm(Arming { txs, ladder, funding: Some(funding) })
+                Call::Arm(Arming { txs, ladder, funding: Some(funding), rung_is_goal: false })
             }
             (Ask::Abandon(name), Kind::Watches) => {
                 Call::Watch(WatchChange::unwatch(self.coins(name)))

@@ -130,7 +130,12 @@ impl Crowds {
         ladder.deadline = Some(Deadline::AfterRoot(blocks));
         let (txs, rungs) = (Vec::from_iter(ladder.claim.clone()), ladder.rungs.clone());
         let reply = self.venue.call(
-            Call::Arm(Arming { txs, ladder: Some((rungs, blocks)), funding: None }),
+            Call::Arm(Arming {
+                txs,
+                ladder: Some((rungs, blocks)),
+                funding: None,
+                rung_is_goal: false,
+            }),
             &mut self.crowd,
         );
         assert!(matches!(reply, Reply::Saved(SavedReply::Watching(Ok(_)))), "{reply:?}");
@@ -146,7 +151,12 @@ impl Crowds {
         let ladder = &crowd.ladders[at];
         let start = ladder.rung_to_replace(replaced_sat);
         let parents = [crowd.root.clone()].into_iter().chain(ladder.claim.clone()).collect();
-        let call = LadderSubmission { parents, children: ladder.rungs.clone(), deadline_height };
+        let call = LadderSubmission {
+            parents,
+            children: ladder.rungs.clone(),
+            deadline_height,
+            rung_is_goal: false,
+        };
         let pools = (0..venue.rig.hosts.len()).map(|host| venue.rig.node(host).pool());
         let to_enter = pools.filter_map(|pool| crowd.rung_to_enter(ladder, pool)).max();
         match venue.call(Call::Ladder(call), crowd) {

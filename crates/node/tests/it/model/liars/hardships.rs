@@ -154,7 +154,12 @@ impl Hardships {
         let (parents, children) = (vec![parent], vec![child(2, 2_000), child(3, 20_000)]);
         let id = rig.call(
             *wallet,
-            Call::Ladder(LadderSubmission { parents, children, deadline_height: 1_000 }),
+            Call::Ladder(LadderSubmission {
+                parents,
+                children,
+                deadline_height: 1_000,
+                rung_is_goal: false,
+            }),
         );
         self.0.world.run_s(1);
         match self.0.world.rig.replies.iter().find(|reply| reply.0 == id) {

@@ -58,6 +58,7 @@ impl Call {
                         parents,
                         children,
                         deadline_height: 500,
+                        rung_is_goal: false,
                     }),
                     _ => {
                         let txs = [parents, children].concat();
@@ -72,6 +73,7 @@ impl Call {
                         txs: Vec::new(),
                         ladder: Some((thing.txs(), 500)),
                         funding: Some(coin(0).outpoint),
+                        rung_is_goal: false,
                     }),
                     Self::Arm(thing) => rig.arm(package(&thing.txs()[0])),
                     Self::Watch(is_on) => rig.change(if is_on { watch() } else { unwatch() }),

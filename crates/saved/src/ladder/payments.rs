@@ -1,0 +1,60 @@
+//! One rival pays for one climb, however many of a node's ladders it is in the way of.
+//!
+//! A rung that replaces it clears the way for all of them. But that takes a round trip to the builders, and in a group
+//! a commit too, and meanwhile each ladder is still quoted the whole price.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ferro_chain::Txid;
+use ferro_wire::Moment;
+
+use crate::catalog::RecordSlot;
+
+/// Time for a roll call, a commit, and a few round trips to the builders. It is under a third of a rescue's ten seconds.
+pub(super) const TO_TAKE_EFFECT: Duration = Duration::from_secs(3);
+/// Stops wide pins from filling memory. Beyond so many rivals, the oldest are forgotten.
+const MAX_RIVALS: usize = 1 << 16;
+
+/// The transactions that some ladder's rung is about to replace.
+#[derive(Debug, Default)]
+pub(crate) struct Payments {
+    by_rival: BTreeMap<Txid, Payment>,
+    oldest_first: VecDeque<(Moment, Txid)>,
+}
+
+#[derive(Debug)]
+struct Payment {
+    payer: RecordSlot,
+    until: Moment,
+}
+
+impl Payments {
+    /// The first payer of a rival stays so until its time is over, so two ladders never wait for each other.
+    pub fn note(&mut self, payer: RecordSlot, rivals: impl IntoIterator<Item = Txid>, now: Moment) {
+        self.forget_old(now);
+        let until = now + TO_TAKE_EFFECT;
+        for txid in rivals {
+            self.by_rival.entry(txid).or_insert_with(|| {
+                self.oldest_first.push_back((until, txid));
+                Payment { payer, until }
+            });
+        }
+        self.forget_old(now);
+    }
+
+    /// Whether a ladder other than this one is paying for any of `rivals`.
+    pub fn is_paid_by_other(&self, ladder: RecordSlot, rivals: &[Txid], now: Moment) -> bool {
+        let mut payments = rivals.iter().filter_map(|txid| self.by_rival.get(txid));
+        payments.any(|payment| payment.payer != ladder && now < payment.until)
+    }
+
+    fn forget_old(&mut self, now: Moment) {
+        while let is_full = self.oldest_first.len() > MAX_RIVALS
+            && let Some((_, txid)) =
+                self.oldest_first.pop_front_if(|(until, _)| is_full || *until <= now)
+        {
+            self.by_rival.remove(&txid);
+        }
+    }
+}

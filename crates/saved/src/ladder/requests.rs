@@ -1,0 +1,95 @@
+//! Reads the builders' refusals of a rung as requests for a higher one.
+
+use ferro_delivery::Receipts;
+use ferro_pool::Refusal;
+
+use super::awaited::Awaited;
+use super::climb::Climb;
+use super::fellows::Fellows;
+use super::payments::Payments;
+use super::prospects::{is_for_the_floor, rivals_in};
+use crate::catalog::RecordSlot;
+use crate::context::Context;
+use crate::record::Record;
+
+/// The builders' answers about the rung that one ladder shows.
+pub(super) struct Hearing<'a> {
+    pub slot: RecordSlot,
+    pub record: &'a Record,
+    pub receipts: &'a Receipts,
+    pub builder_count: usize,
+    pub fellows: Fellows<'a>,
+    pub patience: Patience,
+}
+
+/// What a ladder [still waits for](super::doubts) before it heeds a refusal.
+#[derive(Clone, Copy)]
+pub(super) struct Patience {
+    /// Meanwhile an unknown conflict beside another ladder counts as a bystander.
+    pub for_gossip: bool,
+    /// Meanwhile a rival that another ladder is paying for counts as gone.
+    pub for_a_payment: bool,
+    pub for_the_leader: bool,
+}
+
+/// The rung that one builder would take.
+struct Request<'a> {
+    rung: u8,
+    /// Whether it says that it has that rung. That proves nothing: a txid covers no signature, and can be guessed.
+    is_copy: bool,
+    refusal: &'a Refusal,
+}
+
+impl Hearing<'_> {
+    /// Notes in `climb` what the answers call for. Returns whether its patience may have put a climb off.
+    pub fn heed(&self, climb: &mut Climb, payments: &mut Payments, cx: &Context<'_>) -> bool {
+        let Self { slot, record, receipts, patience, .. } = *self;
+        let (rungs, shown, now) = (record.rungs(), climb.shown(), cx.clock.now);
+        let fees_sat = Vec::from_iter(rungs.iter().map(|it| record.fee_sat(&it.child, cx.chain)));
+        // A price that no rung meets is ignored: climbing would only cost more once the pin is gone. A refusal
+        // with no quote may be for such a price.
+        let rung_to_pay = |refusal: &Refusal| {
+            let needed_sat = fees_sat[shown]?.saturating_add(refusal.bump_sat()?);
+            fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|fee_sat| fee_sat >= needed_sat))
+        };
+        let (mut requests, mut behind, mut is_put_off) = (Vec::new(), 0, false);
+        for refusal in self.that_bear_on_the_goal(cx) {
+            let own = rungs.iter().rposition(|rung| refusal.conflicts.contains(&rung.child.txid()));
+            if let Some(own) = own.filter(|own| *own > shown) {
+                requests.push(Request { rung: own as u8, is_copy: true, refusal });
+            } else if let Some(ahead) = self.fellows.ahead_of(record, refusal, cx)
+                && (patience.for_gossip || !ahead.has_unknown)
+            {
+                behind += 1;
+                is_put_off |= ahead.has_unknown;
+            } else if patience.for_a_payment
+                && payments.is_paid_by_other(slot, &rivals_in(refusal, record), now)
+            {
+                is_put_off = true;
+            } else if let Some(rung) = rung_to_pay(refusal) {
+                requests.push(Request { rung: rung as u8, is_copy: false, refusal });
+            }
+        }
+        climb.note_receipts(record, receipts, behind, cx);
+        let asked = requests.iter().map(|request| request.rung).collect();
+        let Some(rung) = climb.called_for(asked, self.builder_count) else { return is_put_off };
+        if patience.for_the_leader && usize::from(rung) > climb.least() {
+            return true;
+        }
+        climb.note_request(rung, requests.iter().any(|it| it.rung == rung && it.is_copy));
+        let met = requests.iter().filter(|request| request.rung <= rung);
+        payments.note(slot, met.flat_map(|request| rivals_in(request.refusal, record)), now);
+        is_put_off
+    }
+
+    /// The refusals for fee. None matters once the goal has confirmed, and no floor does if the goal pays its own way.
+    fn that_bear_on_the_goal(&self, cx: &Context<'_>) -> impl Iterator<Item = &Refusal> {
+        let awaited = Awaited::of(self.record, cx);
+        let is_confirmed = awaited.as_ref().is_some_and(Awaited::is_confirmed);
+        let pays_its_way = awaited.is_some_and(|it| it.pays_its_way(self.record, cx));
+        let refusals = self.receipts.refusing.iter().map(|(_, refusal)| refusal);
+        refusals.filter(move |it| {
+            it.reason.is_fee() && !is_confirmed && !(pays_its_way && is_for_the_floor(it))
+        })
+    }
+}

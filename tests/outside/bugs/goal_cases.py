@@ -1,0 +1,193 @@
+"""Cases of what a ladder pays for: its goal, and no side member."""
+import itertools
+import time
+from contextlib import contextmanager
+
+from connectors_cases import P2WPKH, Pay, outcome, script
+from groups_cases import Group, fee_at, hexes
+from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
+from storage_cases import done, packages
+
+CASES.clear()  # those of the imported files
+
+FEES = 500, 2_000, 5_000, 10_000, 20_000, 40_000, 80_000, 160_000
+SMALL_BLOCK = 200_000
+OTHER_COINS = itertools.count(1_000_000)
+
+
+@contextmanager
+def linked(**network):
+    with Net(1, 1, **network) as (builder, relay):
+        builder.start().reaches(0)
+        yield builder, relay.start(addnode=[builder]).reaches(0)
+
+
+def crowd(builder, relay, feerate, blocks):
+    """Gives the builder so many blocks of payments, with small ones to fill the gaps."""
+    shapes = [4_000] * int(blocks * SMALL_BLOCK / 4_110) + [0] * 300
+    builder.batch([("sendrawtransaction", Tx([coin(next(OTHER_COINS))], feerate * (pad + 110), pad=pad).hex, 0) for pad in shapes])
+    wait(lambda: relay.getmempoolinfo()["goingprice"] * 1e5 > feerate - 1, "the builder's price")
+
+
+def step(builder, relay):
+    """One block, after time for everything to reach the builder."""
+    time.sleep(0.8)
+    builder.mine()
+    relay.reaches(builder.height())
+
+
+def is_confirmed(node, tx):
+    shown = outcome(node.getrawtransaction, tx.txid, 1)
+    return isinstance(shown, dict) and shown.get("confirmations", 0) > 0
+
+
+def shown_fee(builder, rungs):
+    """The fee of the dearest rung that the builder has pooled or confirmed."""
+    return max((it.fee for it in rungs if builder.holds(it) or is_confirmed(builder, it)), default=0)
+
+
+def leave_ladder(node, parents, rungs, deadline, *options):
+    said = node.submitladder(hexes(parents), hexes(rungs), deadline, *options)["package_msg"]
+    need(said == "success", f"a ladder was refused: {said}")
+
+
+def commitment(number, fee):
+    """Two balances, our anchor at 2 and the partner's at 3."""
+    return Pay([coin(number)], fee, [script(10 * number), script(10 * number + 1)], extra=[(330, script(10 * number + n)) for n in (2, 3)])
+
+
+@case
+def anchor_ladder_stops_once_its_commitment_has_confirmed():
+    with linked(block_vbytes=SMALL_BLOCK) as (builder, relay):
+        closed, claimed = commitment(1, 300), commitment(2, 300)
+        anchor_rungs = [Pay([closed.out(2), coin(101)], fee, [P2WPKH]) for fee in FEES]
+        claim_rungs = [Pay([claimed.out(0)], fee, [P2WPKH]) for fee in FEES]
+        leave_ladder(relay, [closed], anchor_rungs, 100)
+        leave_ladder(relay, [claimed], claim_rungs, 100)
+        wait(lambda: builder.holds(anchor_rungs[0]) and builder.holds(claim_rungs[0]), "the first rungs")
+        # The partners pay for both commitments through their own anchors. Then fees rise.
+        builder.block(closed, claimed, *[Pay([it.out(3), coin(200 + n)], 90_000, [P2WPKH]) for n, it in enumerate((closed, claimed))])
+        relay.reaches(1)
+        crowd(builder, relay, 200, 4)
+        step(builder, relay), step(builder, relay)
+        need(any(is_confirmed(builder, it) for it in claim_rungs), "control: a ladder that claims a balance did not climb and confirm")
+        paid = shown_fee(builder, anchor_rungs)
+        promise(paid <= FEES[1], f"after its commitment had confirmed, the ladder rose from {FEES[0]} to {paid} sat, to spend an anchor of 330")
+
+
+@case
+def anchor_ladder_stays_low_if_its_commitment_pays_enough():
+    with linked(block_vbytes=SMALL_BLOCK) as (builder, relay):
+        crowd(builder, relay, 50, 4)
+        poor, rich = commitment(1, 300), commitment(2, 25_000)
+        ladders = [[Pay([it.out(2), coin(101 + n)], fee, [P2WPKH]) for fee in FEES] for n, it in enumerate((poor, rich))]
+        leave_ladder(relay, [poor], ladders[0], 100)
+        leave_ladder(relay, [rich], ladders[1], 100)
+        step(builder, relay)
+        need(is_confirmed(builder, poor), "control: a ladder did not get a cheap commitment into the next block")
+        need(is_confirmed(builder, rich), "the commitment that pays twice the price did not confirm")
+        paid = shown_fee(builder, ladders[1])
+        promise(paid <= FEES[1], f"the commitment pays 100 sat/vB and blocks cost 50, yet the ladder paid {paid} sat, and not {FEES[0]}")
+
+
+def anchor_ladders():
+    """Three commitments, each with its rungs."""
+    closes = [commitment(n, 300) for n in (1, 2, 3)]
+    return [(it, [Pay([it.out(2), coin(101 + n)], fee, [P2WPKH]) for fee in FEES]) for n, it in enumerate(closes)]
+
+
+@case
+def ladders_goal_outlasts_a_group_a_backup_and_a_restart():
+    with Group() as group:
+        builder, (plain, submitted, armed) = group.builder, anchor_ladders()
+        leave_ladder(group.gateway, [plain[0]], plain[1], 6)
+        leave_ladder(group.gateway, [submitted[0]], submitted[1], 6, 0, True)
+        group.gateway.armladder([armed[0].hex], hexes(armed[1]), 5, None, 0, True)
+        wait(lambda: all(builder.holds(rungs[0]) for _, rungs in (plain, submitted, armed)), "the first rungs")
+        leader, backup = group.settled()[0], builder.dir / "backup"
+        done(packages(leader, "backup", backup))
+        leader.kill()
+        group.block(plain[0], submitted[0], armed[0], at=[])
+        [builder.block() for _ in range(5)]
+
+        def fees():
+            return [shown_fee(builder, rungs) for _, rungs in (plain, submitted, armed)]
+        wanted = [FEES[0], FEES[-1], FEES[-1]]
+        happens(lambda: fees() == wanted, 20), time.sleep(3)
+        promise(fees() == wanted, f"at the deadline a group's ladders pay {fees()}")
+        [member.kill() for member in group.members]
+        done(packages(builder, "restore", backup))
+        builder.kill(), builder.again().reaches(7)
+        happens(lambda: fees() == wanted, 20), time.sleep(1)
+        promise(fees() == wanted, f"restored from a backup, they pay {fees()}")
+
+
+def pass_over(builder, node, blocks):
+    """Makes empty blocks, and gives the node time for each."""
+    for _ in range(blocks):
+        builder.block(), node.reaches(builder.height()), time.sleep(1)
+
+
+def first_fee_beside(side_fee):
+    """Returns what a relay's new ladder pays, where the next block costs 10 sat/vB."""
+    with linked(block_vbytes=10_000) as (builder, relay):
+        [builder.accept(Tx([coin(n)], 10_000, pad=890)) for n in range(10, 40)]
+        wait(lambda: relay.getmempoolinfo()["goingprice"] > 0.00009, "the builder's price")
+        parent = Tx([coin(0)], 0, outputs=2, anchor=True)
+        rungs = [Tx([parent.anchor, coin(1)], fee) for fee in (1_000, 5_000, 20_000, 100_000, 1_000_000)]
+        leave_ladder(relay, [parent, Tx([parent.out(0)], side_fee)], rungs, 100)
+        wait(lambda: fee_at(builder, rungs), "a rung")
+        time.sleep(2)
+        return fee_at(builder, rungs)
+
+
+@case
+def a_cheap_side_member_does_not_send_a_ladder_to_its_top():
+    need((got := first_fee_beside(1_200)) == 5_000, f"control: beside a member at 11 sat/vB it pays {got}")
+    fee = first_fee_beside(220)
+    promise(fee == 5_000, f"beside a member at 2 sat/vB, with no rival and no block, the ladder pays {fee} sat where 5000 makes the next block")
+
+
+def climbs_beside(sequence):
+    """Returns the fee at the builder after each of four blocks that leave the ladder out."""
+    with linked() as (builder, relay):
+        parent = Tx([coin(0)], 0, outputs=2, anchor=True)
+        sweep = Tx([parent.out(0)], 3_000, sequence=sequence)
+        rungs = [Tx([parent.anchor, coin(1)], 1_000 << n) for n in range(8)]
+        need(relay.armladder(hexes([parent, sweep]), hexes(rungs), 100)["package_msg"] == "success", "the ladder was refused")
+        wait(lambda: builder.holds(rungs[0]), "the first rung")
+        time.sleep(1)
+        return [pass_over(builder, relay, 1) or fee_at(builder, rungs) for _ in range(4)]
+
+
+@case
+def a_locked_side_member_does_not_stop_a_ladders_climb():
+    need((got := climbs_beside(0xFFFFFFFD))[-1] >= 8_000, f"control: {got}")
+    fees = climbs_beside(144)
+    promise(fees[-1] >= 8_000, f"four blocks passed over a rung that the builder held, and it paid {fees}, not {got}")
+
+
+def answer_to_a_rival(is_side_pinned):
+    """Returns the ladder's fee at the builder, after a rival of 2,000 sat has taken its anchor."""
+    with linked() as (builder, relay):
+        parent = Tx([coin(0)], 0, outputs=2, anchor=True)
+        side, rungs = Tx([parent.out(0)], 3_000), [Tx([parent.anchor, coin(1)], 1_000 << n) for n in range(6)]
+        leave_ladder(relay, [parent, side], rungs, 100)
+        wait(lambda: builder.holds(rungs[0]), "the first rung")
+        if is_side_pinned:
+            builder.accept(pin := Tx([parent.out(0)], 500_000, pad=5_000))
+            wait(lambda: relay.holds(pin), "the pin to spread")
+        builder.accept(Tx([parent.anchor, coin(2)], 2_000))
+        happens(lambda: fee_at(builder, rungs), 12)
+        need(builder.testmempoolaccept(hexes([rungs[2]]), 0)[0]["allowed"], "the builder would refuse the third rung")
+        return fee_at(builder, rungs)
+
+
+@case
+def a_pinned_side_member_does_not_stop_a_ladders_climb():
+    need((got := answer_to_a_rival(False)) == 4_000, f"control: {got}")
+    promise(answer_to_a_rival(True), "12 s after a rival of 2000 sat the builder has no rung, although it would take the one of 4000")
+
+
+if __name__ == "__main__":
+    run_cases()
