@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-672 of 694 are fixed, and 13 are physical limits.
+673 of 695 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -335,6 +335,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [peerless-node-wins-a-read-by-finding](peerless-node-wins-a-read-by-finding.md) | 2 | wrong answer | fixed |
 | [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md) | 2 | wrong answer | fixed |
 | [pool-that-refused-a-payment-is-read](pool-that-refused-a-payment-is-read.md) | 2 | wrong answer | fixed |
+| [pooled-parent-is-reported-as-refused](pooled-parent-is-reported-as-refused.md) | 2 | wrong answer | fixed |
 | [proxys-timeout-passes-for-nothing-saved](proxys-timeout-passes-for-nothing-saved.md) | 2 | wrong answer | fixed |
 | [quote-counts-a-sibling-that-the-bump-loses](quote-counts-a-sibling-that-the-bump-loses.md) | 2 | wrong answer | fixed |
 | [record-that-a-follower-fired-stays-armed](record-that-a-follower-fired-stays-armed.md) | 2 | wrong answer | fixed |

@@ -62,6 +62,7 @@ mod graph;
 mod invariants;
 mod limits;
 mod lookup;
+mod member;
 mod next_block;
 mod passed_over;
 mod policy;
@@ -76,14 +77,14 @@ mod template;
 mod tip_change;
 
 pub use admission::{
-    Accepted, Bid, BidAccepted, Member, MemberOutcome, Options, Replacement, Sender,
-    SignatureCheck, Verified,
+    Accepted, Bid, BidAccepted, Options, Replacement, Sender, SignatureCheck, Verified,
 };
 pub use change::{AddCause, Change, RemoveCause};
 pub use ferro_linearize::{FeeRate, TxSet};
 pub use graph::TxKey;
 pub use limits::{Defences, Limits};
 pub use lookup::OrderedTable;
+pub use member::{Member, MemberOutcome};
 pub use passed_over::BlockEvidence;
 pub use pool::{Pool, Stats, Totals};
 pub use reads::{Chunk, ChunkCursor, Entry};

@@ -1,11 +1,15 @@
 //! Why a package was refused, and what would get it in.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use ferro_chain::rules::TxError;
-use ferro_chain::{OutPoint, Tx, Txid};
+use ferro_chain::{OutPoint, Tx, Txid, Wtxid};
 use ferro_linearize::{FeeRate, TxSet};
+
+use crate::Member;
 
 /// The answer to a package that was not accepted. The pool is as it was.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,9 +31,11 @@ pub struct Refusal {
     /// Whether every pool refuses `culprit`, and yet a block may hold it. Nobody is blamed for that.
     pub is_policy: bool,
     /// The inputs of `culprit` that are in neither the package, the pool nor the chain.
-    pub missing: Vec<OutPoint>,
+    pub missing: Box<[OutPoint]>,
     /// The positions of the members that are [`Reason::Unverified`].
     pub unverified: TxSet,
+    /// The members that it does not concern, since they are [known](crate::Pool::known_member). Only a client is told.
+    pub known: Option<Arc<BTreeMap<Wtxid, Member>>>,
     /// Only a peer that may be given a quote gets any.
     pub advice: Advice,
 }
@@ -57,8 +63,9 @@ impl Refusal {
             feerate: None,
             culprit: None,
             is_policy: false,
-            missing: Vec::new(),
+            missing: Box::default(),
             unverified: TxSet::EMPTY,
+            known: None,
             advice: Advice::default(),
         }
     }
@@ -191,7 +198,7 @@ reasons! {
     /// A replacement does not improve the feerate diagram.
     ReplacementFailed = 73, "replacement-failed";
 
-    /// A transaction pays more than its submitter allowed.
+    /// It pays more than its fee cap allows. The pool itself never says this.
     MaxFeeExceeded = 90, "max-fee-exceeded";
     /// The node could not save the package. The pool itself never says this.
     StorageFailed = 91, "storage-failed";

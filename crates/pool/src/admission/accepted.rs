@@ -1,13 +1,14 @@
 //! The answer to a package that is let in.
 
-use ferro_chain::{Tx, Wtxid};
-use ferro_linearize::{FeeRate, TxSet};
+use ferro_chain::{ChainView, Tx};
+use ferro_linearize::TxSet;
 use smallvec::SmallVec;
 
 use super::fees::new_fee_sat;
 use super::inputs::Resolved;
 use super::proposal::Proposal;
-use crate::Pool;
+use crate::graph::TxSlot;
+use crate::{Member, MemberOutcome, Pool};
 
 /// What accepting a package did, or in a dry run would do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,37 +19,6 @@ pub struct Accepted {
     pub replaced: Vec<Tx>,
     /// Present if it displaced anything or paid to swap a witness.
     pub replacement: Option<Replacement>,
-}
-
-/// What became of one transaction of an accepted package.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Member {
-    /// Whether it was new.
-    pub standing: MemberOutcome,
-    /// Its fee, or 0 if it is confirmed.
-    pub fee_sat: u64,
-    /// Its size, with the witness that the pool holds.
-    pub vsize: u32,
-    /// The feerate of its chunk, unless it is not in the pool afterwards.
-    pub chunk_feerate: Option<FeeRate>,
-    /// For a transaction that was added or swapped in, the positions in the package of all such
-    /// transactions in its chunk.
-    pub chunk_mates: TxSet,
-}
-
-/// How a member of a package stood to the pool and the chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum MemberOutcome {
-    /// It is new to the pool.
-    Added,
-    /// It took the place of a twin with a heavier witness.
-    Swapped,
-    /// It was pooled already.
-    Pooled,
-    /// The pool keeps its twin, which has this wtxid.
-    OtherWtxid(Wtxid),
-    /// It is in the chain.
-    Confirmed,
 }
 
 /// The two sides of the promise that replacements pay for their relay.
@@ -85,18 +55,7 @@ impl Accepted {
         let members = txs.iter().map(skipped).collect();
         let mut accepted = Self { members, replaced: Vec::new(), replacement: None };
         for twin in &resolved.pooled {
-            let pooled = pool.tx_at(twin.slot);
-            let is_same = pooled == twin.tx;
-            accepted.members[twin.position] = Member {
-                standing: if is_same {
-                    MemberOutcome::Pooled
-                } else {
-                    MemberOutcome::OtherWtxid(pooled.wtxid())
-                },
-                fee_sat: pool.fee_at(twin.slot),
-                chunk_feerate: Some(pool.graph.chunk_key(twin.slot).feerate()),
-                ..skipped(pooled)
-            };
+            accepted.members[twin.position] = pool.pooled_member(twin.tx, twin.slot);
         }
         if let Some(proposal) = proposal {
             accepted.add_proposal(pool, resolved, proposal);
@@ -153,6 +112,31 @@ impl Accepted {
                 fee_gain_sat: new_fee_sat(proposal) - proposal.conflict_fee_sat,
                 bytes: proposal.bytes,
             });
+    }
+}
+
+impl Pool {
+    /// How `tx` stands, if it is pooled or confirmed, so that no verdict on a package has a say in it.
+    pub fn known_member(&self, tx: &Tx, chain: &dyn ChainView) -> Option<Member> {
+        if let Some(slot) = self.slot_of(&tx.txid()) {
+            return Some(self.pooled_member(tx, slot));
+        }
+        // Asking the chain for a txid may read the disk.
+        let is_unspent = tx.outpoints().next().is_some_and(|coin| chain.coin(&coin).is_some());
+        (!is_unspent && chain.confirmed_height(&tx.txid()).is_some()).then(|| skipped(tx))
+    }
+
+    fn pooled_member(&self, tx: &Tx, slot: TxSlot) -> Member {
+        let pooled = self.tx_at(slot);
+        Member {
+            standing: match pooled == tx {
+                true => MemberOutcome::Pooled,
+                false => MemberOutcome::OtherWtxid(pooled.wtxid()),
+            },
+            fee_sat: self.fee_at(slot),
+            chunk_feerate: Some(self.graph.chunk_key(slot).feerate()),
+            ..skipped(pooled)
+        }
     }
 }
 

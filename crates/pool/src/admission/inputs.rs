@@ -164,7 +164,7 @@ impl Resolver<'_> {
         let Some(first) = missing.first() else { return Ok(sources) };
         let refusal =
             Refusal::of(tx, Reason::MissingInputs, format!("{first} is unknown or spent"));
-        Err(Refusal { missing, ..refusal })
+        Err(Refusal { missing: missing.into(), ..refusal })
     }
 
     fn pooled(&self, txid: &Txid) -> Option<TxSlot> {

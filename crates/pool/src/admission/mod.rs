@@ -21,7 +21,7 @@ use ferro_chain::{ChainView, Tx};
 use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
-pub use accepted::{Accepted, Member, MemberOutcome, Replacement};
+pub use accepted::{Accepted, Replacement};
 use fees::{FeeJudge, new_fee_sat};
 pub use going_price::{Bid, BidAccepted};
 use inputs::{Resolved, Resolver, Twin};

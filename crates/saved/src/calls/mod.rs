@@ -328,7 +328,9 @@ impl Calls {
 
     /// Fits a reply to what its caller sent, and remembers what it refuses for fee alone.
     fn note_reply(&mut self, id: CallId, reply: &mut Reply, cx: &Context<'_>) {
-        self.pairings.iter_mut().for_each(|pairing| pairing.handle_reply(id, reply, cx.clock.now));
+        for pairing in &mut self.pairings {
+            pairing.handle_reply(id, reply, |tx| cx.pool.known_member(tx, cx.chain), cx.clock.now);
+        }
     }
 
     fn reply(&mut self, id: CallId, mut reply: Reply, cx: &Context<'_>) {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use ferro_chain::{ChainView, Tx};
 use ferro_linearize::MAX_TXS;
-use ferro_pool::{Accepted, Refusal};
+use ferro_pool::{Accepted, Member, Refusal};
 use ferro_wire::Moment;
 
 use super::refused::Refused;
@@ -30,8 +30,12 @@ pub(crate) struct Pairing {
 
 #[derive(Debug)]
 struct OpenCall {
-    /// What to remember if the call is refused for its fee.
-    sent: Vec<Tx>,
+    /// Its package, or a ladder's parents.
+    txs: Vec<Tx>,
+    /// A ladder's verdict is on those and one of these.
+    rungs: Vec<Tx>,
+    /// Whether to remember those if the call is refused for its fee.
+    is_payment: bool,
     /// How many parents were put in front of the caller's transactions.
     added: usize,
 }
@@ -62,17 +66,15 @@ impl Pairing {
         now: Moment,
     ) -> Paired {
         self.refused.forget_expired(now);
-        let (mut sent, mut ancestors) = (Vec::new(), Vec::new());
-        let added = match &mut request {
+        let (mut is_payment, mut ancestors, mut rungs) = (false, Vec::new(), Vec::new());
+        let (added, txs) = match &mut request {
             Request::Submit(submission) => {
                 let added =
                     put_in_front(self.ancestors_of(&submission.txs, chain), &mut submission.txs);
                 // Only `sendrawtransaction` does without the courier.
-                if !submission.by_courier {
-                    sent.clone_from(&submission.txs);
-                }
+                is_payment = !submission.by_courier;
                 submission.by_courier |= added > 0 || self.couriers_all;
-                added
+                (added, submission.txs.clone())
             }
             Request::Ladder(ladder) => {
                 ancestors =
@@ -83,14 +85,16 @@ impl Pairing {
                     shared.retain(|tx| own.contains(tx));
                 }
                 ancestors.retain(|tx| !shared.contains(tx));
-                put_in_front(shared, &mut ladder.parents)
+                let added = put_in_front(shared, &mut ladder.parents);
+                rungs.clone_from(&ladder.children);
+                (added, ladder.parents.clone())
             }
             Request::Abandon(_) | Request::Import(_) => {
                 return Paired { request, ancestors, is_lone: false, submitter: self.submitter };
             }
         };
-        let is_lone = sent.len() == added + 1;
-        self.open.insert(id, OpenCall { sent, added });
+        let is_lone = is_payment && txs.len() == added + 1;
+        self.open.insert(id, OpenCall { txs, rungs, is_payment, added });
         Paired { request, ancestors, is_lone, submitter: self.submitter }
     }
 
@@ -98,23 +102,38 @@ impl Pairing {
     pub fn pair_test(&mut self, id: CallId, txs: &mut Vec<Tx>, chain: &dyn ChainView, now: Moment) {
         self.refused.forget_expired(now);
         let added = put_in_front(self.ancestors_of(txs, chain), txs);
-        self.open.insert(id, OpenCall { sent: Vec::new(), added });
+        self.open
+            .insert(id, OpenCall { txs: txs.clone(), rungs: Vec::new(), is_payment: false, added });
     }
 
-    /// Notes a refusal for fee, and takes the added parents out of an acceptance.
-    pub fn handle_reply(&mut self, id: CallId, reply: &mut Reply, now: Moment) {
-        let Some(OpenCall { sent, added }) = self.open.remove(&id) else { return };
-        let (Reply::Judged(verdict) | Reply::Ladder(Ok(LadderVerdict { verdict, .. }))) = reply
-        else {
+    /// Makes a verdict speak of the caller's own transactions, and notes a refusal for fee.
+    pub fn handle_reply(
+        &mut self,
+        id: CallId,
+        reply: &mut Reply,
+        known: impl Fn(&Tx) -> Option<Member>,
+        now: Moment,
+    ) {
+        let Some(OpenCall { mut txs, rungs, is_payment, added }) = self.open.remove(&id) else {
             return;
+        };
+        let verdict = match reply {
+            Reply::Judged(verdict) => verdict,
+            Reply::Ladder(Ok(LadderVerdict { verdict, rung })) => {
+                txs.extend(rungs.get(*rung).cloned());
+                verdict
+            }
+            _ => return,
         };
         match verdict {
             Ok(accepted) => hide_first(accepted, added),
-            Err(Refusal { reason, .. }) if reason.is_fee() => {
-                // The pool checks a client's witnesses before its fees.
-                sent.into_iter().for_each(|tx| self.refused.remember(tx, true, now));
+            Err(refusal) => {
+                spare_known(refusal, &txs[added..], known);
+                if is_payment && refusal.reason.is_fee() {
+                    // The pool checks a client's witnesses before its fees.
+                    txs.into_iter().for_each(|tx| self.refused.remember(tx, true, now));
+                }
             }
-            Err(_) => {}
         }
     }
 
@@ -148,6 +167,17 @@ fn put_in_front(parents: Vec<Tx>, txs: &mut Vec<Tx>) -> usize {
     added
 }
 
+/// Lists the members that a refusal does not concern, if that leaves any to bear it.
+fn spare_known(refusal: &mut Refusal, txs: &[Tx], known: impl Fn(&Tx) -> Option<Member>) {
+    if (2..=MAX_TXS).contains(&txs.len()) {
+        let blameless = txs.iter().filter(|tx| refusal.culprit != Some(tx.txid()));
+        let known = BTreeMap::from_iter(blameless.filter_map(|tx| Some((tx.wtxid(), known(tx)?))));
+        if txs.iter().any(|tx| !known.contains_key(&tx.wtxid())) {
+            refusal.known = Some(known.into());
+        }
+    }
+}
+
 /// Makes a verdict describe the package without its first `count` members.
 fn hide_first(accepted: &mut Accepted, count: usize) {
     accepted.members.drain(..count);
@@ -174,7 +204,12 @@ mod tests {
         let now = Moment::START + Duration::from_secs(at_s);
         let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: false };
         let paired = pairing.pair(CallId(0), Request::Submit(submission), &MemoryView::new(), now);
-        pairing.handle_reply(CallId(0), &mut Reply::Judged(Err(Refusal::new(reason, ""))), now);
+        pairing.handle_reply(
+            CallId(0),
+            &mut Reply::Judged(Err(Refusal::new(reason, ""))),
+            |_| None,
+            now,
+        );
         let Request::Submit(submission) = paired.request else { unreachable!() };
         submission
     }

@@ -65,8 +65,8 @@ impl Package {
         let distinct =
             txs.iter().enumerate().filter(|(_, tx)| verdict.is_ok() || seen.insert(tx.wtxid()));
         let results = distinct.map(|(position, tx)| {
-            let admitted = accepted.map(|accepted| Admitted::new(txs, &accepted.members[position]));
-            let error = refusal.as_ref().map(Refusal::message);
+            let admitted = Admitted::of(txs, position, verdict);
+            let error = refusal.as_ref().filter(|_| admitted.is_none()).map(Refusal::message);
             (tx.wtxid().into(), TxResult { txid: tx.txid().into(), admitted, error })
         });
         Self {
@@ -107,23 +107,24 @@ pub struct DryRun {
 impl DryRun {
     pub fn list(txs: &[Tx], verdict: &Verdict) -> Vec<Self> {
         let refusal = verdict.as_ref().err().map(Refusal::from);
-        let entry = |(position, tx): (usize, &Tx)| Self {
-            txid: tx.txid().into(),
-            wtxid: tx.wtxid().into(),
-            allowed: verdict.is_ok(),
-            admitted: verdict
-                .as_ref()
-                .ok()
-                .map(|accepted| Admitted::new(txs, &accepted.members[position])),
-            reject_reason: refusal.as_ref().map(Refusal::dry_run_reason),
-            reject_details: refusal.as_ref().map(Refusal::message),
-            refusal: refusal.clone(),
+        let entry = |(position, tx): (usize, &Tx)| {
+            let admitted = Admitted::of(txs, position, verdict);
+            let refusal = refusal.as_ref().filter(|_| admitted.is_none());
+            Self {
+                txid: tx.txid().into(),
+                wtxid: tx.wtxid().into(),
+                allowed: admitted.is_some(),
+                admitted,
+                reject_reason: refusal.map(Refusal::dry_run_reason),
+                reject_details: refusal.map(Refusal::message),
+                refusal: refusal.cloned(),
+            }
         };
         txs.iter().enumerate().map(entry).collect()
     }
 }
 
-/// What is said of a member of an accepted package.
+/// What is said of a member that is accepted, or was pooled or confirmed already.
 #[skip_serializing_none]
 #[derive(Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -144,6 +145,14 @@ struct Fees {
 }
 
 impl Admitted {
+    fn of(txs: &[Tx], position: usize, verdict: &Verdict) -> Option<Self> {
+        let member = match verdict {
+            Ok(accepted) => &accepted.members[position],
+            Err(refusal) => refusal.known.as_ref()?.get(&txs[position].wtxid())?,
+        };
+        Some(Self::new(txs, member))
+    }
+
     fn new(txs: &[Tx], member: &Member) -> Self {
         let chunk = member.chunk_feerate.filter(|_| !member.chunk_mates.is_empty());
         let mates = member.chunk_mates.iter().map(|position| txs[position].wtxid().into());

@@ -59,7 +59,10 @@ fn each_transaction_must_be_valid() {
     let unknown = Utxo::of(&good().build(), 0);
     let orphan = pay([coin(1), unknown.clone()], 500);
     let refusal = rig.refuse(Reason::MissingInputs, &[&orphan]);
-    assert_eq!((refusal.culprit, refusal.missing), (Some(orphan.txid()), vec![unknown.outpoint]));
+    assert_eq!(
+        (refusal.culprit, refusal.missing),
+        (Some(orphan.txid()), [unknown.outpoint].into())
+    );
 }
 
 #[test]
