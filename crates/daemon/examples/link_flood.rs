@@ -241,8 +241,15 @@ fn ask() -> Vec<u8> {
 
 fn hello(Target { network, .. }: Target) -> Message {
     let purpose = Purpose::Courier;
-    PeerMessage::Hello(Hello { version: VERSION, network, purpose, listen_port: 0, insists: true })
-        .into()
+    PeerMessage::Hello(Hello {
+        version: VERSION,
+        features: Default::default(),
+        network,
+        purpose,
+        listen_port: 0,
+        insists: true,
+    })
+    .into()
 }
 
 fn new_transport() -> Transport {

@@ -4,6 +4,10 @@
 
 use crate::{Lane, MAX_MESSAGE_BYTES, Reader, WireError, Writer};
 
+/// The version of what members say to each other. It is apart from [the network's](crate::VERSION), so that a
+/// group can upgrade one member at a time.
+pub const VERSION: u16 = 2;
+
 /// No part is longer.
 pub const MAX_PART_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 
@@ -12,7 +16,7 @@ pub const MAX_PART_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 pub enum GroupMessage {
     /// The first message from each end, in place of a greeting.
     Open {
-        /// The sender's [`VERSION`](crate::VERSION).
+        /// The sender's [`VERSION`].
         version: u16,
         /// The id of the sender's network.
         network: u64,

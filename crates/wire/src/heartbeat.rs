@@ -18,6 +18,10 @@ use crate::{Reader, WireError, Writer};
 const DOMAIN: &[u8] = b"ferrocoin heartbeat";
 /// The most hashes in a [`Proof`]. A node adds eight at most, and usually one to three.
 pub const MAX_PATH: usize = 128;
+/// The most bytes of [`Heartbeat::later_fields`].
+pub const MAX_LATER_BYTES: usize = 256;
+/// Set in a builder's state if there are any.
+const HAS_LATER_FIELDS: u8 = 0x80;
 
 /// A message about heartbeats, on a link of any purpose.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,6 +101,8 @@ pub struct Heartbeat {
     pub stamp: u64,
     /// What it says.
     pub status: BuilderStatus,
+    /// Fields of later releases. They are signed with the rest, so a node keeps them and passes them on.
+    pub later_fields: Vec<u8>,
     /// The root of the nonces that it answers.
     pub root: Nonce,
     /// Its signature over all of that.
@@ -106,8 +112,13 @@ pub struct Heartbeat {
 impl Heartbeat {
     /// Signs one.
     pub fn new(key: &BuilderKey, stamp: u64, status: BuilderStatus, root: Nonce) -> Self {
-        let unsigned = Self { builder: key.index(), stamp, status, root, signature: [0; 64] };
-        Self { signature: key.sign_bytes(&unsigned.signed_bytes()), ..unsigned }
+        let (builder, later_fields, signature) = (key.index(), Vec::new(), [0; 64]);
+        Self { builder, stamp, status, later_fields, root, signature }.signed_by(key)
+    }
+
+    /// The same, with its signature made anew.
+    pub fn signed_by(self, key: &BuilderKey) -> Self {
+        Self { signature: key.sign_bytes(&self.signed_bytes()), ..self }
     }
 
     /// Checks the signature.
@@ -124,7 +135,7 @@ impl Heartbeat {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let (builder, stamp, state) = (reader.u16()?, reader.varint()?, reader.u8()?);
         let is_ready = state & 1 != 0;
-        let refilled = match state >> 1 {
+        let refilled = match (state & !HAS_LATER_FIELDS) >> 1 {
             0 => Refilled::Wholly,
             1 => Refilled::NextBlock,
             2 => Refilled::Partly,
@@ -136,7 +147,14 @@ impl Heartbeat {
         let builder_peers = BuilderSet::from_le_bytes(reader.array()?);
         let snapshot = reader.flag()?.then(|| reader.array()).transpose()?;
         let status = BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot };
-        Ok(Self { builder, stamp, status, root: read_nonce(reader)?, signature: reader.array()? })
+        let later_fields = match state & HAS_LATER_FIELDS {
+            0 => Vec::new(),
+            _ => Some(reader.list(MAX_LATER_BYTES, Reader::u8)?)
+                .filter(|bytes: &Vec<u8>| !bytes.is_empty())
+                .ok_or(WireError::Invalid("later fields"))?,
+        };
+        let (root, signature) = (read_nonce(reader)?, reader.array()?);
+        Ok(Self { builder, stamp, status, later_fields, root, signature })
     }
 
     pub(crate) fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
@@ -146,13 +164,16 @@ impl Heartbeat {
     fn write_unsigned<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
         let BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot } =
             &self.status;
-        writer
-            .u16(self.builder)
-            .varint(self.stamp)
-            .u8(u8::from(*is_ready) | (*refilled as u8) << 1);
+        let later = if self.later_fields.is_empty() { 0 } else { HAS_LATER_FIELDS };
+        let state = u8::from(*is_ready) | (*refilled as u8) << 1 | later;
+        writer.u16(self.builder).varint(self.stamp).u8(state);
         writer.bytes(tip.hash.as_ref()).u32(tip.height);
         write_report(writer, report).bytes(&builder_peers.to_le_bytes()).flag(snapshot.is_some());
-        writer.bytes(snapshot.as_slice().as_flattened()).bytes(&self.root.0)
+        writer.bytes(snapshot.as_slice().as_flattened());
+        if later != 0 {
+            writer.list(&self.later_fields, |writer, byte| writer.u8(*byte));
+        }
+        writer.bytes(&self.root.0)
     }
 }
 

@@ -26,8 +26,9 @@ pub use message::Message;
 pub use names::{Contact, LinkId, NodeId, ParseNameError, Purpose};
 pub use time::{Clock, Moment};
 
-/// The version of the wire format. Both ends state it in their greeting, and refuse any other.
-pub const VERSION: u16 = 2;
+/// The version of the wire format. Both ends state it in their greeting, and refuse any other. It is not
+/// to be raised again: whatever is new becomes one of the [`Features`](peers::Features).
+pub const VERSION: u8 = 3;
 
 /// No message is longer. This holds the heaviest package, and bounds what one frame can make a
 /// node buffer.

@@ -28,7 +28,9 @@ pub enum PeerMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
     /// The sender's [`VERSION`](crate::VERSION).
-    pub version: u16,
+    pub version: u8,
+    /// What it understands beyond that.
+    pub features: Features,
     /// The id of the sender's network.
     pub network: u64,
     /// What the link is for.
@@ -37,6 +39,37 @@ pub struct Hello {
     pub listen_port: u16,
     /// The dialler has been turned away often enough, and wants a slot even at a busy node.
     pub insists: bool,
+}
+
+/// Optional parts of the protocol, a bit each. A message of one goes only to a peer that has named it, and
+/// bits that a node does not know mean nothing to it. So each operator can upgrade when it likes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Features(pub u8);
+
+impl Features {
+    /// None.
+    pub const NONE: Self = Self(0);
+
+    /// Whether all of `other` are among these.
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+}
+
+impl Hello {
+    /// Bytes after the last field are skipped, so that later releases can name more features there.
+    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+        let (version, features, network) = (reader.u8()?, Features(reader.u8()?), reader.u64()?);
+        let purpose = match reader.u8()? {
+            0 => Purpose::Gossip,
+            1 => Purpose::Courier,
+            2 => Purpose::Rescue,
+            _ => return Err(WireError::Invalid("purpose")),
+        };
+        let (listen_port, insists) = (reader.u16()?, reader.flag()?);
+        reader.bytes(reader.rest().len())?;
+        Ok(Self { version, features, network, purpose, listen_port, insists })
+    }
 }
 
 /// Why a link is closed on purpose.
@@ -53,18 +86,7 @@ pub enum GoodbyeReason {
 impl PeerMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(match reader.u8()? {
-            0 => Self::Hello(Hello {
-                version: reader.u16()?,
-                network: reader.u64()?,
-                purpose: match reader.u8()? {
-                    0 => Purpose::Gossip,
-                    1 => Purpose::Courier,
-                    2 => Purpose::Rescue,
-                    _ => return Err(WireError::Invalid("purpose")),
-                },
-                listen_port: reader.u16()?,
-                insists: reader.flag()?,
-            }),
+            0 => Self::Hello(Hello::read(reader)?),
             1 => Self::Goodbye(match reader.u8()? {
                 0 => GoodbyeReason::Busy,
                 1 => GoodbyeReason::Duplicate,
@@ -82,7 +104,7 @@ impl PeerMessage {
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
             Self::Hello(hello) => {
-                writer.u8(0).u16(hello.version).u64(hello.network);
+                writer.u8(0).u8(hello.version).u8(hello.features.0).u64(hello.network);
                 writer.u8(hello.purpose as u8);
                 writer.u16(hello.listen_port).flag(hello.insists)
             }
@@ -120,6 +142,14 @@ mod tests {
     use crate::Message;
 
     #[test]
+    fn a_greeting_may_be_longer_than_this_release_knows() {
+        let bytes = [&[0, 0, 3, 0xf0][..], &[0; 12]].concat();
+        let longer = Message::decode(&[&bytes[..], &[0xff; 5]].concat());
+        assert!(longer.is_ok());
+        assert_eq!(longer, Message::decode(&bytes));
+    }
+
+    #[test]
     fn messages_survive_the_wire_and_no_prefix_of_one_decodes() {
         let contacts = ["10.1.2.3:4", "[2001:db8::1]:65535"]
             .map(|address| Contact { id: NodeId([7; 32]), address: address.parse().unwrap() });
@@ -127,6 +157,7 @@ mod tests {
         for message in [
             PeerMessage::Hello(Hello {
                 version: 1,
+                features: Features(0x81),
                 network: 2,
                 purpose,
                 listen_port: 3,

@@ -109,8 +109,14 @@ pub async fn open(address: SocketAddr) -> io::Result<(Reader, Writer)> {
 
 /// The greeting of a peer that takes no connections and insists on a slot.
 pub fn hello(network: u64, purpose: Purpose) -> Message {
-    let hello =
-        Hello { version: ferro_wire::VERSION, network, purpose, listen_port: 0, insists: true };
+    let hello = Hello {
+        version: ferro_wire::VERSION,
+        features: Default::default(),
+        network,
+        purpose,
+        listen_port: 0,
+        insists: true,
+    };
     PeerMessage::Hello(hello).into()
 }
 

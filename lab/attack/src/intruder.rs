@@ -341,6 +341,7 @@ impl Hands {
         };
         let hello = Hello {
             version: ferro_wire::VERSION,
+            features: Default::default(),
             network: self.brief.settings.membership.network.id,
             purpose: used_for.purpose(),
             listen_port: self.brief.settings.membership.listen_port,

@@ -24,6 +24,7 @@ impl Intruder {
     pub(super) async fn join(directory: &Directory, secret: [u8; 32]) -> Result<Self, StoryError> {
         let hello = Hello {
             version: VERSION,
+            features: Default::default(),
             network: directory.network_file()?.network().id,
             purpose: Purpose::Gossip,
             listen_port: 0,

@@ -415,7 +415,7 @@ class Peer:
         self.stream = connection.makefile("rb")
         (self.seal, self.unseal), self.sealed = handshake(identity, is_dialler, self._get, self._put), 0
         network = sha(struct.pack("<Q", net.block_vbytes) + b"".join(bytes.fromhex(it.id) for it in net.builders))[:8]
-        self.send(b"\x00\x00\x02\x00" + network + struct.pack("<BHB", 0, port, 1), b"\x01\x00" + struct.pack("<Q", 1), b"\x01\x01\x00")
+        self.send(b"\x00\x00\x03\x00" + network + struct.pack("<BHB", 0, port, 1), b"\x01\x00" + struct.pack("<Q", 1), b"\x01\x01\x00")
         if tip:
             self.announce(tip)
         spawn(self._listen)

@@ -8,8 +8,8 @@ import subprocess
 import time
 from contextlib import contextmanager, suppress
 
-import harness
 from harness import FERRO, Net, case, free_port, happens, need, promise, run_cases, sha, spawn, wait
+from releases import last_release
 from ferro import COIN, FAUCET_KEY, P2WPKH, Coin, RpcError, Tx, _count, _hash, _sized, coin
 
 
@@ -306,17 +306,6 @@ def a_small_number_is_not_an_empty_push():
         zero, one = (Raw([funding.out(0)], [(990_000, P2WPKH)], script_sigs={0: push}) for push in (b"\x00", b"\x51"))
         need(not dry_run(builder, zero), "OP_0 did not spend the empty script")
         promise(dry_run(builder, one), "OP_1 spends P2SH of the empty script")
-
-
-@contextmanager
-def last_release():
-    """The nodes that start meanwhile run 5c6418f6."""
-    need("FERRO_LAST" in os.environ, "FERRO_LAST is not set")
-    new, harness.FERRO = harness.FERRO, os.environ["FERRO_LAST"]
-    try:
-        yield
-    finally:
-        harness.FERRO = new
 
 
 @case

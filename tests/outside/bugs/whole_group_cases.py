@@ -54,20 +54,25 @@ def fee_and_health_after_a_bump(is_last_upgraded):
             old, *others = group.settled()
             rungs, bump = rungs_of(coin(1)), Tx([coin(1)], 1_500)
             need(is_success(group.gateway.submitladder([], hexes(rungs), 5)), "the ladder was refused")
+
+            def is_whole():
+                return all(role(it) in ("leader", "follower") for it in group.members)
+            group.builder.stop()
+            group.builder.again().reaches(1)
             for member in others + [old] * is_last_upgraded:
                 member.stop()
-                member.again()
-                group.is_well()
+                member.again().reaches(1)
+                wait(is_whole, "the member to return", 30)
             old.pause()
             wait(lambda: "leader" in map(role, others), "an upgraded leader")
             old.resume()
-            group.is_well()
-            group.gateway.watchoutpoints([point(coin(2))])
+            wait(is_whole, "the paused member to return", 30)
+            wait(lambda: isinstance(outcome(lambda: [group.gateway.watchoutpoints([point(coin(2))])]), list), "the watch", 30)
             group.gateway.accept(bump)
             time.sleep(3)
             status = group.gateway.health()[1]["status"]
-            group.block()
-            group.block()
+            group.block(at=others)
+            group.block(at=others)
             happens(lambda: group.builder.holds(rungs[-1]), 6)
             return fee_at(group.builder, [bump, *rungs]), status
     finally:

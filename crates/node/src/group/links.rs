@@ -9,7 +9,7 @@ use std::time::Duration;
 use ferro_group::Member;
 use ferro_relay::{CloseReason, Outbox};
 use ferro_wire::group::GroupMessage;
-use ferro_wire::{Contact, LinkId, Message, Moment, NodeId, VERSION, WireError};
+use ferro_wire::{Contact, LinkId, Message, Moment, NodeId, WireError};
 
 use super::channel::Channel;
 
@@ -197,6 +197,9 @@ impl MemberLinks {
     }
 
     fn opening(&self) -> Message {
-        Message::Group(GroupMessage::Open { version: VERSION, network: self.network })
+        Message::Group(GroupMessage::Open {
+            version: ferro_wire::group::VERSION,
+            network: self.network,
+        })
     }
 }

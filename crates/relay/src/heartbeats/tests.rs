@@ -67,6 +67,25 @@ impl Builder {
 }
 
 #[test]
+fn fields_of_a_later_release_are_signed_and_survive_being_passed_on() {
+    let Some((_, HeartbeatMessage::Answer(plain, _))) = Builder::asked_by(1).run_ms(1).pop() else {
+        panic!("it did not answer");
+    };
+    let forged = Heartbeat { later_fields: vec![7; 9], ..Heartbeat::clone(&plain) };
+    assert!(!forged.is_genuine(&params()));
+    let later = forged.signed_by(&BuilderKey::new(&SECRET, &params()).unwrap());
+    let (mut message, mut bytes) = (Message::from(HeartbeatMessage::Beat(later.into())), vec![]);
+    for _hop in 0..2 {
+        bytes.clear();
+        message.encode(&mut bytes);
+        message = Message::decode(&bytes).unwrap();
+    }
+    let Message::Heartbeat(HeartbeatMessage::Beat(heard)) = message else { panic!("{message:?}") };
+    assert!(heard.is_genuine(&params()));
+    assert_eq!((heard.status, &heard.later_fields[..]), (plain.status, &[7; 9][..]));
+}
+
+#[test]
 fn a_few_signatures_answer_thousands_of_questions() {
     let (mut answered, mut signatures) = (BTreeSet::new(), BTreeSet::new());
     for (link, message) in Builder::asked_by(12_001).run_ms(3_000) {

@@ -1,6 +1,8 @@
 //! From a finished handshake to a link that is up.
 
-use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
+use std::time::Duration;
+
+use ferro_wire::peers::{Features, GoodbyeReason, Hello, PeerMessage};
 use ferro_wire::{Contact, LinkId, Moment, Purpose, VERSION};
 
 use super::Peers;
@@ -11,6 +13,8 @@ use crate::{CloseReason, Direction, Outbox, Peer};
 /// Connections that have shaken hands and not greeted. An honest greeting comes with the end of
 /// the handshake, so the oldest of these is an attacker's.
 const MAX_UNGREETED: usize = 256;
+/// The least time between warnings of other versions, which any stranger can cause.
+const WARN_EVERY: Duration = Duration::from_secs(600);
 
 impl Peers {
     /// A handshake is done. Returns the peer if the link is up already.
@@ -44,8 +48,23 @@ impl Peers {
         id: LinkId,
         hello: Hello,
     ) -> Option<Peer> {
-        let link = self.links.link(id).filter(|link| link.stage == Stage::Greeting)?;
+        let link = self.links.link_mut(id)?;
+        if link.stage == Stage::Greeting || link.role == Role::Courier {
+            link.info.features = hello.features;
+        }
+        if link.stage != Stage::Greeting {
+            return None;
+        }
         let (peer, role, slot) = (link.info.peer, link.role, link.slot);
+        if hello.version != VERSION && now >= self.next_version_warning {
+            self.next_version_warning = now + WARN_EVERY;
+            tracing::warn!(
+                address = %peer.address,
+                "refused a peer with version {} of the wire format, since this node has {VERSION}: \
+                 the one with the lower version must be upgraded",
+                hello.version
+            );
+        }
         let verdict = if hello.version != VERSION
             || hello.network != self.me.network.id
             || peer.id == self.me.id
@@ -98,6 +117,7 @@ impl Peers {
 
     fn hello(&self, purpose: Purpose, insists: bool) -> PeerMessage {
         let (network, listen_port) = (self.me.network.id, self.me.listen_port);
-        PeerMessage::Hello(Hello { version: VERSION, network, purpose, listen_port, insists })
+        let (version, features) = (VERSION, Features::NONE);
+        PeerMessage::Hello(Hello { version, features, network, purpose, listen_port, insists })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_wire::peers::PeerMessage;
+use ferro_wire::peers::{Features, PeerMessage};
 use ferro_wire::{Moment, Purpose};
 use rand::Rng;
 
@@ -37,6 +37,8 @@ const UPKEEP_MESSAGES: (u64, u64) = (20, 100);
 pub struct PeerInfo {
     /// Who is there.
     pub peer: Peer,
+    /// What it has named in its greeting. A builder that we dialled as a courier has none until it answers.
+    pub features: Features,
     /// When the link was greeted.
     pub since: Moment,
     /// The latest round trip measured.
@@ -95,7 +97,7 @@ pub(super) struct Link {
 impl Link {
     pub(super) fn new(peer: Peer, stage: Stage, role: Role, now: Moment) -> Self {
         Self {
-            info: PeerInfo { peer, since: now, round_trip: None },
+            info: PeerInfo { peer, features: Features::NONE, since: now, round_trip: None },
             stage,
             role,
             slot: None,

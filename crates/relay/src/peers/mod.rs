@@ -84,6 +84,8 @@ pub struct Peers {
     ticks_alone: u8,
     /// Whether a node that we dialled has turned our greeting down.
     was_refused: bool,
+    /// When the operator may next be told of a peer with another version.
+    next_version_warning: Moment,
     last_review: Moment,
     contacts_changed: bool,
     next_remember: Moment,
@@ -122,6 +124,7 @@ impl Peers {
             unvisited: None,
             ticks_alone: 0,
             was_refused: false,
+            next_version_warning: now,
             last_review: now,
             contacts_changed: false,
             next_remember: now + TICK,

@@ -49,7 +49,14 @@ fn next_event(links: &mut Links) -> Option<(Event, Work)> {
 }
 
 fn hello(purpose: Purpose) -> Message {
-    let hello = Hello { version: VERSION, network: 1, purpose, listen_port: 0, insists: false };
+    let hello = Hello {
+        version: VERSION,
+        features: Default::default(),
+        network: 1,
+        purpose,
+        listen_port: 0,
+        insists: false,
+    };
     PeerMessage::Hello(hello).into()
 }
 

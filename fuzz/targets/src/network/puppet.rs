@@ -334,8 +334,15 @@ pub(super) fn peer_message(choices: &mut Choices) -> Message {
 }
 
 pub(super) fn hello(purpose: Purpose, insists: bool) -> Message {
-    PeerMessage::Hello(Hello { version: VERSION, network: 0, purpose, listen_port: 1, insists })
-        .into()
+    PeerMessage::Hello(Hello {
+        version: VERSION,
+        features: Default::default(),
+        network: 0,
+        purpose,
+        listen_port: 1,
+        insists,
+    })
+    .into()
 }
 
 fn contacts(choices: &mut Choices) -> Message {

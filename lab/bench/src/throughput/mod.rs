@@ -131,6 +131,7 @@ async fn start_peers(
 ) -> Result<(Instant, JoinSet<Result<(), ThroughputError>>), ThroughputError> {
     let hello = Hello {
         version: VERSION,
+        features: Default::default(),
         network: network.directory().network_file()?.network().id,
         purpose: Purpose::Gossip,
         listen_port: 0,

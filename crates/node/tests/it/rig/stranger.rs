@@ -62,7 +62,14 @@ impl Rig {
     ) -> LinkId {
         let link = self.node_mut(host).new_link();
         let network = self.hosts[host].settings.membership.network.id;
-        let hello = Hello { version: VERSION, network, purpose, listen_port: 0, insists: true };
+        let hello = Hello {
+            version: VERSION,
+            features: Default::default(),
+            network,
+            purpose,
+            listen_port: 0,
+            insists: true,
+        };
         let messages = [Message::Peer(PeerMessage::Hello(hello))].into_iter().chain(messages);
         self.strangers.push((host, link));
         self.inbox.push_back((host, Input::LinkUp { link, peer, address }));

@@ -141,7 +141,14 @@ impl Endpoint {
         let (link, now) = (self.out.new_link(), Moment::from_micros(number.into()));
         let remote = Contact { id: net::id(number.into()), address: ([20, group, 0, 1], 9).into() };
         let (version, purpose) = (ferro_wire::VERSION, Purpose::Gossip);
-        let mut hello = Hello { version, network: 0, purpose, listen_port: 0, insists: true };
+        let mut hello = Hello {
+            version,
+            features: Default::default(),
+            network: 0,
+            purpose,
+            listen_port: 0,
+            insists: true,
+        };
         change(&mut hello);
         self.peers.handle_link_up(&mut self.out, now, link, remote);
         let peer = self.peers.handle_message(&mut self.out, now, link, PeerMessage::Hello(hello));
@@ -152,6 +159,16 @@ impl Endpoint {
         }
         peer
     }
+}
+
+#[test]
+fn another_version_is_refused_without_a_ban_and_unknown_features_are_welcome() {
+    let (mut endpoint, features) =
+        (Endpoint::new(Settings::default()), ferro_wire::peers::Features(0xf0));
+    assert!(endpoint.knock(1, 0, |hello| hello.version = 2).is_none());
+    let upgraded = endpoint.knock(1, 0, |hello| hello.features = features).unwrap();
+    assert_eq!(endpoint.peers.info(upgraded.link).unwrap().features, features);
+    assert_eq!(endpoint.peers.stats().banned, 0);
 }
 
 #[test]

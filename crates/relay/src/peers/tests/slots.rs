@@ -61,7 +61,14 @@ impl Victim {
 
     fn greet(&mut self, link: LinkId, contact: Contact) {
         let (version, purpose) = (VERSION, Purpose::Gossip);
-        let hello = Hello { version, network: 0, purpose, listen_port: 0, insists: false };
+        let hello = Hello {
+            version,
+            features: Default::default(),
+            network: 0,
+            purpose,
+            listen_port: 0,
+            insists: false,
+        };
         self.peers.handle_link_up(&mut self.out, self.now, link, contact);
         self.peers.handle_message(&mut self.out, self.now, link, PeerMessage::Hello(hello));
     }
