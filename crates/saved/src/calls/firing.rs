@@ -266,9 +266,12 @@ fn save_and_offer(
         take_over(&mut body, slot, &reconciler.records, cx)?;
         record_state.progress = imported_progress(record_state, copy, reconciler);
         record_state.logged_rung = reconciler.records.catalog[slot].logged_rung;
-        if let Some((fuse, held)) = body.record.fuse.as_mut().zip(held) {
+    }
+    // What the copy has ended stays so, even if the copy has ended too. It may be all that tells of that.
+    if let Some((fuse, (slot, held))) = body.record.fuse.as_mut().zip(copy.zip(held)) {
+        let catalog = &reconciler.records.catalog;
+        if catalog[slot].is_wanted() || held.is_of_a_call() {
             fuse.is_judged = held.is_of_a_call();
-            let catalog = &reconciler.records.catalog;
             body.record.repeat((&catalog[slot], &held), catalog);
         }
     }

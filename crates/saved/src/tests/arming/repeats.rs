@@ -50,6 +50,25 @@ fn arming_again_after_the_firing_mends_a_bad_witness() {
 }
 
 #[test]
+fn arming_an_abandoned_bump_does_not_bring_back_the_row_that_it_had_ended() {
+    let [old, bump] = [6_000, 18_000].map(|fee_sat| justice(fee_sat).build());
+    let mut rig = rig();
+    rig.arm(package(&old));
+    // No time passes, so the row that has ended is still there.
+    let call = rig.send(&[&cheat(), &bump]);
+    rig.verdict(call).unwrap();
+    rig.call(Request::Abandon(bump.txid()));
+    rig.sync();
+    assert_eq!((rig.state(&old), rig.rows()), (None, (0, 1)));
+    rig.arm(Arming { txs: vec![cheat(), bump.clone()], ..package(&bump) });
+    for _ in 0..2 {
+        assert_eq!((rig.state(&old), rig.state(&bump), rig.rows()), (None, Some(Pooled), (0, 0)));
+        rig.restart();
+        rig.finish();
+    }
+}
+
+#[test]
 fn a_late_removal_undoes_no_repeat() {
     let tx = justice(2_000).build();
     for mut rig in lone_and_leader() {
