@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-673 of 695 are fixed, and 13 are physical limits.
+674 of 696 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -363,6 +363,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [status-is-ok-with-an-expired-certificate](status-is-ok-with-an-expired-certificate.md) | 2 | wrong answer | fixed |
 | [status-misses-a-newer-armed-record](status-misses-a-newer-armed-record.md) | 2 | wrong answer | fixed |
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | fixed |
+| [superseded-armed-record-comes-back](superseded-armed-record-comes-back.md) | 2 | broken promise, wrong answer | fixed |
 | [top-rung-lists-a-stale-deadline](top-rung-lists-a-stale-deadline.md) | 2 | wrong answer | fixed |
 | [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | fixed |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
