@@ -8,11 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-674 of 696 are fixed, and 13 are physical limits.
+679 of 700 are fixed, and 13 are physical limits.
 
 ## Open
 
-- Until a builder has answered for a stranger's waiting payment, a full relay can acknowledge a cheaper rival that spends only some of its coins. Check the receipts. ([Details](full-relay-forgets-an-unanswered-payment.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If an old channel closes in a block that a pruning node skips by a snapshot, that channel's packages stay `unknown` and its armed records never end. Abandon them, or keep every block. ([Details](snapshot-hides-a-missed-close.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -226,6 +225,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
+| [stuck-payments-shut-out-a-justice](stuck-payments-shut-out-a-justice.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [arming-a-saved-package-ends-a-later-ladder](arming-a-saved-package-ends-a-later-ladder.md) | 2 | lost data | fixed |
@@ -295,7 +295,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [full-armed-quota-raises-no-alarm](full-armed-quota-raises-no-alarm.md) | 2 | wrong answer | fixed |
 | [full-group-takes-a-short-bump](full-group-takes-a-short-bump.md) | 2 | wrong answer | fixed |
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
-| [full-relay-forgets-an-unanswered-payment](full-relay-forgets-an-unanswered-payment.md) | 2 | wrong answer | **open** |
+| [full-relay-forgets-an-unanswered-payment](full-relay-forgets-an-unanswered-payment.md) | 2 | wrong answer | fixed |
 | [full-relay-quotes-a-bump-too-low](full-relay-quotes-a-bump-too-low.md) | 2 | wrong answer | fixed |
 | [full-relay-shows-an-evicted-sibling](full-relay-shows-an-evicted-sibling.md) | 2 | wrong answer | fixed |
 | [full-relay-shows-what-the-builders-have-replaced](full-relay-shows-what-the-builders-have-replaced.md) | 2 | wrong answer | fixed |
@@ -324,6 +324,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
 | [losing-branch-is-heard](losing-branch-is-heard.md) | 2 | wrong answer | fixed |
 | [lost-chain-forgets-a-ruling](lost-chain-forgets-a-ruling.md) | 2 | wrong answer | fixed |
+| [mempoolminfee-is-under-the-real-floor](mempoolminfee-is-under-the-real-floor.md) | 2 | wrong answer | fixed |
 | [near-node-that-refused-answers-first](near-node-that-refused-answers-first.md) | 2 | wrong answer | fixed |
 | [node-on-an-island-hides-a-rival](node-on-an-island-hides-a-rival.md) | 2 | wrong answer | fixed |
 | [node-that-lacks-a-rival-overrules-a-refusal](node-that-lacks-a-rival-overrules-a-refusal.md) | 2 | wrong answer | fixed |
@@ -339,6 +340,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [proxys-timeout-passes-for-nothing-saved](proxys-timeout-passes-for-nothing-saved.md) | 2 | wrong answer | fixed |
 | [quote-counts-a-sibling-that-the-bump-loses](quote-counts-a-sibling-that-the-bump-loses.md) | 2 | wrong answer | fixed |
 | [record-that-a-follower-fired-stays-armed](record-that-a-follower-fired-stays-armed.md) | 2 | wrong answer | fixed |
+| [refusal-names-a-floor-that-it-does-not-use](refusal-names-a-floor-that-it-does-not-use.md) | 2 | wrong answer | fixed |
 | [refused-payment-is-denied](refused-payment-is-denied.md) | 2 | wrong answer | fixed |
 | [relay-ignores-how-far-ahead-the-builders-are](relay-ignores-how-far-ahead-the-builders-are.md) | 2 | wrong answer | fixed |
 | [remainder-takes-its-ancestor-s-receipt](remainder-takes-its-ancestor-s-receipt.md) | 2 | wrong answer | fixed |
@@ -366,6 +368,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [superseded-armed-record-comes-back](superseded-armed-record-comes-back.md) | 2 | broken promise, wrong answer | fixed |
 | [top-rung-lists-a-stale-deadline](top-rung-lists-a-stale-deadline.md) | 2 | wrong answer | fixed |
 | [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | fixed |
+| [unanswered-withdrawal-leaves-a-pin-standing](unanswered-withdrawal-leaves-a-pin-standing.md) | 2 | wrong answer | fixed |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [unused-quota-of-zero-fails-health](unused-quota-of-zero-fails-health.md) | 2 | wrong answer | fixed |
 | [waiting-remainder-says-no-builder-holds-it](waiting-remainder-says-no-builder-holds-it.md) | 2 | wrong answer | fixed |

@@ -69,11 +69,7 @@ impl Pool {
     fn price_within(&self, room_vbytes: u64) -> FeeRate {
         let rival =
             self.graph.index().first_beyond(room_vbytes.saturating_sub(SMALL_PACKAGE_VBYTES));
-        let Some(rival) = rival else { return self.floor() };
-        // A tie goes to the chunk that came first. Prices are quoted to the sat for 1,000 vbytes.
-        let FeeRate { fee, size } = rival.feerate();
-        let sat_per_kvb = i128::from(fee) * 1_000 / i128::from(size) + 1;
-        self.floor().higher(FeeRate::new(sat_per_kvb.try_into().unwrap_or(i64::MAX), 1_000))
+        rival.map_or(self.floor(), |rival| self.floor().higher(outbidding(rival.feerate())))
     }
 
     /// Evicts the worst chunks until the pool is within its cap.
@@ -145,4 +141,11 @@ impl Pool {
         }
         outlook
     }
+}
+
+/// The least price that beats a chunk. A tie goes to the one that came first, and prices are quoted to the sat for
+/// 1,000 vbytes.
+pub(crate) fn outbidding(FeeRate { fee, size }: FeeRate) -> FeeRate {
+    let sat_per_kvb = i128::from(fee) * 1_000 / i128::from(size) + 1;
+    FeeRate::new(sat_per_kvb.try_into().unwrap_or(i64::MAX), 1_000)
 }

@@ -28,6 +28,8 @@ const ROTATION_BYTES: u64 = 4 << 20;
 /// Stops calls that outrun the links from filling memory with records that have yet to be sent. It is about a
 /// full block of payments.
 const LEAVING_BYTES: u64 = if cfg!(test) { 4_000 } else { 128 << 20 };
+/// Stops strangers beyond their quota from filling memory with packages that are sent without a record. The oldest go first.
+const UNSAVED_BYTES: usize = 16 << 20;
 /// What a record takes beside its transactions.
 const RECORD_OVERHEAD_BYTES: usize = 400;
 
@@ -88,6 +90,9 @@ pub(super) struct Cache {
     /// The same for the outranked ones whose first sending may not be over. Strangers have their own room.
     leaving: [Rotation; 2],
     departed: Vec<RecordSlot>,
+    /// The parcels that have no record, oldest first, with their sizes and when each is given up.
+    unsaved: VecDeque<(ParcelId, usize, Moment)>,
+    unsaved_bytes: usize,
     parcels_made: u64,
     effects: VecDeque<Effect>,
 }
@@ -166,6 +171,8 @@ impl Cache {
             rotation: Rotation::new(ROTATION_BYTES),
             leaving: [LEAVING_BYTES; 2].map(Rotation::new),
             departed: Vec::new(),
+            unsaved: VecDeque::new(),
+            unsaved_bytes: 0,
             parcels_made: 0,
             effects: VecDeque::new(),
         }
@@ -192,6 +199,13 @@ impl Cache {
     /// What most builders say of a record.
     pub(super) fn majority(&self, slot: RecordSlot) -> Majority {
         self.held.get(&slot).map(|held| held.majority).unwrap_or_default()
+    }
+
+    /// When a record last left for the builders as news, unless they have agreed on an answer.
+    pub(super) fn unanswered_since(&self, slot: RecordSlot) -> Option<Moment> {
+        let held = self.held.get(&slot).filter(|held| held.parcel.is_some())?;
+        let is_open = matches!(held.majority, Majority::Unknown | Majority::Disputes);
+        (is_open && held.new_until > Moment::START).then(|| held.new_until.earlier_by(STAY))
     }
 
     /// Notes that, and returns the record, if this is its parcel.
@@ -277,9 +291,10 @@ impl Cache {
         }
     }
 
-    /// When a new record that was outranked has had its time.
+    /// When a new record that was outranked, or a parcel without a record, has had its time.
     pub(super) fn demote_at(&self) -> Moment {
-        self.leaving.iter().map(Rotation::due_at).fold(Moment::NEVER, Moment::min)
+        let unsaved_until = self.unsaved.front().map_or(Moment::NEVER, |(.., until)| *until);
+        self.leaving.iter().map(Rotation::due_at).fold(unsaved_until, Moment::min)
     }
 
     /// Some of a record has left the pool.
@@ -291,6 +306,7 @@ impl Cache {
     /// waiting for their next reconciliation. Calls can evict records faster than reconciliations are done, and each
     /// would keep its transactions in memory meanwhile.
     pub(super) fn demote_departed(&mut self, catalog: &Catalog, now: Moment) {
+        self.give_up_unsaved(now);
         for leaving in &mut self.leaving {
             while let is_due = leaving.due_at() <= now
                 && (is_due || leaving.is_full())
@@ -327,6 +343,25 @@ impl Cache {
     pub(super) fn offer_once(&mut self, shown: &Shown) {
         let (id, is_package) = (self.new_parcel(shown), shown.record.kind().is_by_courier());
         self.effects.push_back(Effect::Resend { id, contents: shown.contents(), is_package });
+    }
+
+    /// Sends a package as a new record would be sent, and looks after it only for as long as that takes.
+    pub(super) fn send_unsaved(&mut self, shown: &Shown, is_news: bool, now: Moment) {
+        if let Some(id) = self.hand_over(None, shown, is_news) {
+            let bytes = size_bytes(&shown.record);
+            self.unsaved.push_back((id, bytes, now + STAY));
+            self.unsaved_bytes += bytes;
+            self.give_up_unsaved(now);
+        }
+    }
+
+    fn give_up_unsaved(&mut self, now: Moment) {
+        while let is_full = self.unsaved_bytes > UNSAVED_BYTES
+            && let Some((id, bytes, _)) = self.unsaved.pop_front_if(|it| is_full || it.2 <= now)
+        {
+            self.unsaved_bytes -= bytes;
+            self.effects.push_back(Effect::Forget(id));
+        }
     }
 
     /// Takes the new contents of a record, if it is here. Its next reconciliation counts their size.

@@ -105,6 +105,7 @@ use ferro_wire::{Clock, Moment};
 
 pub use cache::Effect;
 use calls::Calls;
+use calls::anteroom::Anteroom;
 pub use calls::request::{
     AbandonError, BatchId, ImportOutcome, LadderSubmission, LadderVerdict, Routing, Submission,
 };
@@ -155,6 +156,7 @@ use work_queue::WorkQueue;
 /// Every saved package of one node.
 pub struct Saved {
     reconciler: Reconciler,
+    anteroom: Anteroom,
     calls: Calls,
     schedule: Schedule,
     held_queries: HeldQuestions,
@@ -204,6 +206,7 @@ impl Saved {
         let (held_queries, held_events, disarming) = Default::default();
         Ok(Self {
             reconciler,
+            anteroom: Anteroom::new(seed),
             calls,
             schedule: Schedule::new(settings),
             held_queries,
@@ -227,12 +230,10 @@ impl Saved {
     }
 
     fn enter(&mut self, id: CallId, request: Request, sequence: Sequence, cx: &mut Context<'_>) {
-        let least_stamp = match sequence.submitter {
-            Submitter::Wallet => {
-                self.watcher.stamp_for(&request, &self.reconciler.records.store, cx)
-            }
-            Submitter::Stranger => Timestamp::default(),
-        };
+        if sequence.submitter == Submitter::Stranger {
+            return self.enter_as_stranger(id, request, sequence, cx);
+        }
+        let least_stamp = self.watcher.stamp_for(&request, &self.reconciler.records.store, cx);
         self.disarm_or_enter(id, (request, Sequence { least_stamp, ..sequence }), cx);
     }
 
@@ -339,6 +340,7 @@ impl Saved {
         }
         self.advance_disarming(cx);
         self.advance_lifting(cx);
+        self.advance_anteroom(cx);
         self.end_misfirings(cx);
         self.watcher.handle_timeout(&mut self.calls, &mut self.reconciler, cx);
         self.reconciler.records.store.start_background_writes(cx.clock.now);
@@ -358,6 +360,7 @@ impl Saved {
         let writes_at =
             writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
         let writes_at = writes_at.min(self.misfirings.poll_timeout()).min(self.poll_lifting());
+        let writes_at = writes_at.min(self.anteroom.poll_timeout());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
             &self.reconciler,
             is_ready,
@@ -385,6 +388,7 @@ impl Saved {
         events.into_iter().map(Output::Event).for_each(&mut push);
         self.watcher.drain_events(&self.reconciler.records).map(Output::Event).for_each(&mut push);
         std::iter::from_fn(|| self.calls.poll_reply())
+            .inspect(|(id, _)| self.anteroom.handle_reply(*id))
             .chain(self.watcher.drain_replies())
             .filter_map(|reply| self.lifting.pass_on(reply))
             .filter_map(|reply| self.misfirings.pass_on(self.disarming.pass_on(reply)?))

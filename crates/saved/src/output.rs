@@ -28,6 +28,8 @@ pub enum Reply {
     /// The call has had no effect, but the disk holds a write of it that it will not give back. If
     /// the node is restarted before the disk recovers, the call may turn out to have succeeded.
     InDoubt(StorageError),
+    /// A stranger's package was accepted and is on its way to the builders, but the quota has no room for its record.
+    Unsaved,
     /// This member may not judge the call. Nothing was logged or parked.
     NotLeader,
     /// A record that its router did not know of bears on the call. Nothing was saved or parked.

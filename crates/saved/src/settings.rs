@@ -14,7 +14,7 @@ pub struct SavedSettings {
     pub keep_blocks: u32,
     /// The most disk that open records may take. The last quarter is for packages and ladders.
     pub quota_bytes: u64,
-    /// The most disk that strangers' open records may take, beside that.
+    /// The most disk that strangers' open records at the going price may take, beside that.
     pub stranger_quota_bytes: u64,
     /// The most outpoints that wallets may watch.
     pub max_watched: u32,

@@ -58,6 +58,9 @@ impl Submissions {
     }
 
     pub fn record(&self, reply: &Reply, role: Role, took: Duration) {
+        if let Reply::Saved(SavedReply::Unsaved) = reply {
+            return self.results.with_label_values(&["stranger-unsaved"]).inc();
+        }
         let (Reply::Saved(SavedReply::Judged(verdict))
         | Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { verdict, .. })))) = reply
         else {

@@ -168,6 +168,12 @@ pub(super) fn if_ready(reply: Reply) -> Result<Reply, RpcError> {
         Reply::Saved(SavedReply::InDoubt(error)) => Err(Code::Database.because(format!(
             "The call may or may not have taken effect, which a restart will show: {error}"
         ))),
+        Reply::Saved(SavedReply::Unsaved) => Err(Code::Database
+            .because(
+                "It is being sent to the builders, but is not saved, since the strangers' quota is \
+                 full. It may confirm, so do not pay again. Send it again until it has.",
+            )
+            .with_data(&serde_json::json!({"sent": true, "saved": false}))),
         Reply::Saved(SavedReply::StorageFailed(error)) => Err(storage_failed(&error)),
         reply => member::if_judged(reply),
     }

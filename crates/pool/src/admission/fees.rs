@@ -6,7 +6,7 @@ use ferro_linearize::{FeeRate, compare_diagrams};
 
 use super::proposal::Proposal;
 use super::work::DIAGRAM_TX_OPS;
-use crate::eviction::Outlook;
+use crate::eviction::{Outlook, outbidding};
 use crate::graph::{ChunkIndex, Solver};
 use crate::{Limits, Reason};
 
@@ -72,19 +72,17 @@ impl FeeJudge<'_> {
     }
 
     /// Says what `underpaid` means, with the numbers.
-    pub fn describe(&self, proposal: &Proposal, underpaid: Underpaid) -> String {
+    pub fn describe(&mut self, proposal: &Proposal, underpaid: Underpaid) -> String {
         let FeeRate { fee, size } = underpaid.feerate;
-        let under = |what: &str, rate: FeeRate| {
-            let sat_per_vbyte = rate.fee as f64 / f64::from(rate.size);
-            format!(
-                "a chunk pays {fee} sat for {size} vbytes, under {what} of {sat_per_vbyte:.3} sat/vB"
-            )
-        };
         match underpaid.reason {
-            Reason::MinRelayFee => under("the minimum", self.limits.min_relay_feerate()),
-            Reason::MempoolMinFee if underpaid.feerate.cmp_rate(self.outlook.floor).is_lt() => {
-                let what = if self.outlook.is_capped { "the floor" } else { "the going price" };
-                under(what, self.outlook.floor)
+            Reason::MinRelayFee | Reason::MempoolMinFee
+                if let (what, price) = self.least_feerate(proposal)
+                    && underpaid.feerate.cmp_rate(price).is_lt() =>
+            {
+                let sat_per_vbyte = price.fee as f64 / f64::from(price.size);
+                format!(
+                    "a chunk pays {fee} sat for {size} vbytes, under {what} of {sat_per_vbyte:.3} sat/vB"
+                )
             }
             Reason::MempoolMinFee if new_fee_sat(proposal) < proposal.price_of_return_sat => {
                 format!(
@@ -105,6 +103,33 @@ impl FeeJudge<'_> {
         }
     }
 
+    /// The highest of the feerates that a proposal's chunks must reach, and its name.
+    fn least_feerate(&mut self, proposal: &Proposal) -> (&'static str, FeeRate) {
+        let Outlook { floor, is_capped, .. } = self.outlook;
+        let mut excess_vbytes = proposal.pool_vbytes.saturating_sub(self.limits.max_vbytes);
+        let needs_room = is_capped && !proposal.is_replacement() && excess_vbytes > 0;
+        let victims = needs_room.then(|| self.evictable(proposal));
+        let last_victim = victims.into_iter().flatten().find(|chunk| {
+            excess_vbytes = excess_vbytes.saturating_sub(chunk.size.into());
+            excess_vbytes == 0
+        });
+        let room = last_victim.map(|chunk| ("the full pool's price", outbidding(chunk)));
+        let floor = (if is_capped { "the floor" } else { "the going price" }, floor);
+        let prices =
+            room.into_iter().chain([floor, ("the minimum", self.limits.min_relay_feerate())]);
+        prices.max_by(|a, b| a.1.cmp_rate(b.1)).expect("there is a minimum")
+    }
+
+    /// The pooled chunks that a proposal leaves alone, worst first.
+    fn evictable(&mut self, proposal: &Proposal) -> impl Iterator<Item = FeeRate> {
+        let horizon = self.outlook.horizon;
+        (self.index.worst_first())
+            .inspect(|_| self.solver.spent_ops += 1)
+            .skip_while(move |key| horizon.is_some_and(|horizon| *key >= horizon))
+            .filter(|key| !proposal.stage.has_copied(key))
+            .map(|key| key.feerate())
+    }
+
     /// Whether evicting only chunks under `feerate` would bring the pool within its cap. On a tie
     /// the pooled chunk stays.
     fn has_room(&mut self, proposal: &Proposal, feerate: FeeRate) -> bool {
@@ -114,12 +139,7 @@ impl FeeJudge<'_> {
         }
         let is_worse = |other: &FeeRate| other.cmp_rate(feerate).is_lt();
         let staged = proposal.stage.chunks().map(|chunk| chunk.feerate).filter(is_worse);
-        let untouched = (self.index.worst_first())
-            .inspect(|_| self.solver.spent_ops += 1)
-            .skip_while(|key| self.outlook.horizon.is_some_and(|horizon| *key >= horizon))
-            .filter(|key| !proposal.stage.has_copied(key))
-            .map(|key| key.feerate())
-            .take_while(is_worse);
+        let untouched = self.evictable(proposal).take_while(is_worse);
         staged.chain(untouched).any(|chunk| {
             excess_vbytes = excess_vbytes.saturating_sub(chunk.size.into());
             excess_vbytes == 0

@@ -204,7 +204,7 @@ impl Calls {
                 self.line.hold(ticket, Step::Judge(call));
                 return false;
             }
-            Err(stop) => stop.into_reply(&call.request),
+            Err(stop) => stop.conclude(&call.request, reconciler, cx),
         };
         // Its router will send this call again, and those behind it must not have gone first.
         if let Reply::Void { committed, .. } = reply {
@@ -365,7 +365,7 @@ impl Calls {
         draft.body.ends = relations.ends.iter().map(|old| old.serial).collect();
         let (entry, mut puts) = draft.body.puts(draft.record_state, records.next_serial);
         if !is_free {
-            self.quota.check((&entry, &draft), &self.writing, records, cx)?;
+            draft = self.quota.admit((&entry, draft), &self.writing, records, cx)?;
         }
         records.take_serial();
         let mut entries = Entries::from_buf([entry]);

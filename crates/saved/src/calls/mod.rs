@@ -2,7 +2,7 @@
 //!
 //! | Step | Where |
 //! |---|---|
-//! | Wait for related calls | [`mod@line`] |
+//! | Wait for related calls | [`anteroom`] and [`mod@line`] |
 //! | Add remembered parents, and verify signatures | [`pairing`], [`refused`], and here |
 //! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`witnesses`], [`strangers`], [`quota`] |
 //! | Find what it repeats and ends | [`horizon`], [`survey`], [`relations`] |
@@ -11,6 +11,7 @@
 //!
 //! After a [`salvage`], what they have ended is worked out again. [`firing`] saves a record without a call.
 
+pub(super) mod anteroom;
 mod apply;
 mod direct;
 mod draft;
@@ -340,8 +341,17 @@ impl Calls {
 }
 
 impl Stop {
-    fn into_reply(self, request: &Request) -> Reply {
+    /// Ends a call that is decided.
+    fn conclude(
+        self,
+        request: &Request,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Reply {
         match self {
+            Self::Unsaved(package, record) => {
+                strangers::send_unsaved(&package, *record, reconciler, cx)
+            }
             Self::Reply(reply) => *reply,
             Self::Storage(error) => failure_of(request)(error),
         }

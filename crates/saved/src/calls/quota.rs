@@ -7,6 +7,7 @@ use ferro_wire::Moment;
 
 use super::draft::{Admission, PendingRecord, Then};
 use super::relations::Handle;
+use super::stop::Stop;
 use crate::catalog::Entry;
 use crate::record::{RecordKind, Submitter};
 use crate::records::Records;
@@ -16,6 +17,10 @@ use crate::{Context, SavedStats, StorageError};
 /// What a sat of a stranger's fee pays for on disk, as it does for a witness in a block. Other people's transactions
 /// can make a record large for nothing, so the last quarter of the quota is only for records that are paid for.
 const BYTES_PER_SAT: u64 = 4;
+
+/// A stranger's record at the going price shares its quota only with others at that price, so each rise of the price
+/// makes room. This many quotas bound them all, since what has fallen under the price may never end.
+const STRANGER_QUOTAS: u64 = 4;
 
 /// How long a refused record is held against the node. Wallets that choose nodes by their health send no other.
 const REFUSAL_COUNTS_FOR: Duration = Duration::from_secs(60);
@@ -27,6 +32,8 @@ pub(super) struct Quota {
     keep_blocks: u32,
     /// The size of the last new record of a wallet, if it was refused, and when. Its next may well be as large.
     refused: Option<(u64, Moment)>,
+    /// When the log may next say that the strangers' quota is full.
+    warns_from: Moment,
     /// The bytes that strangers have added beyond what their fees pay for, by the height at which they did.
     /// Settled and ended records count toward no quota, so this is what bounds the free ones among them.
     unpaid: BTreeMap<u32, u64>,
@@ -48,6 +55,7 @@ impl Quota {
             ended_bytes: settings.ended_quota_bytes(),
             keep_blocks: settings.keep_blocks,
             refused: None,
+            warns_from: Moment::START,
             unpaid: BTreeMap::new(),
         }
     }
@@ -61,8 +69,31 @@ impl Quota {
             .or(refuses(RecordKind::Payment).then_some("payments fill their share of the quota"))
     }
 
-    /// Refuses a draft that does not fit.
-    pub fn check(
+    /// Hands back a draft that fits. A stranger's that does not is still sent, if it pays the going price.
+    pub fn admit(
+        &mut self,
+        (entry, draft): (&Entry, PendingRecord),
+        writing: &Writing,
+        records: &Records,
+        cx: &Context<'_>,
+    ) -> Result<PendingRecord, Stop> {
+        let Err(error) = self.check((entry, &draft), writing, records, cx) else {
+            return Ok(draft);
+        };
+        if entry.submitter == Submitter::Wallet {
+            return Err(error.into());
+        }
+        if self.warns_from <= cx.clock.now {
+            self.warns_from = cx.clock.now + REFUSAL_COUNTS_FOR;
+            tracing::warn!(%error, "strangers' broadcasts are not all saved");
+        }
+        Err(match (pays_going_price(&draft, cx), draft.then) {
+            (true, Then::Admit(it)) => Stop::Unsaved(it.package.into(), draft.body.record.into()),
+            _ => error.into(),
+        })
+    }
+
+    fn check(
         &mut self,
         (entry, draft): (&Entry, &PendingRecord),
         writing: &Writing,
@@ -87,14 +118,21 @@ impl Quota {
             let is_paid = |gain_sat: u64| gain_sat.saturating_mul(BYTES_PER_SAT) >= growth.into();
             let whose = "saved.stranger_quota_bytes allows";
             let share = match draft.then {
-                _ if is_import => (8, whose),
+                _ if is_import => (4 * STRANGER_QUOTAS + 4, whose),
                 Then::Admit(Admission { gain_sat, .. }) if !is_paid(gain_sat) => {
                     (3, "one may use whose fee does not pay for its size")
                 }
                 // Their bumps have room of their own, but not without end.
                 _ => (4 + u64::from(is_bump), whose),
             };
-            fits("strangers' open", stats.stranger_bytes, self.stranger_bytes, share)?;
+            let fits =
+                |used_bytes, share| fits("strangers' open", used_bytes, self.stranger_bytes, share);
+            if pays_going_price(draft, cx) {
+                fits(records.catalog.stranger_bytes_paying(cx.saving_price.into()), share)?;
+                fits(stats.stranger_bytes, (4 * STRANGER_QUOTAS, whose))?;
+            } else {
+                fits(stats.stranger_bytes, share)?;
+            }
             let Then::Admit(Admission { gain_sat, .. }) = draft.then else { return Ok(()) };
             // What a bump ends stays on disk.
             let added = entry.disk_bytes.saturating_sub(repeated.map_or(0, |old| old.disk_bytes));
@@ -158,6 +196,10 @@ impl Quota {
         *self.unpaid.entry(height).or_default() += bytes;
         Ok(())
     }
+}
+
+fn pays_going_price(draft: &PendingRecord, cx: &Context<'_>) -> bool {
+    matches!(draft.then, Then::Admit(_)) && draft.body.record.priority >= cx.saving_price.into()
 }
 
 /// How many quarters of a quota a wallet's record may use, and that in words.

@@ -1,5 +1,7 @@
 //! How the judging of a call ends early.
 
+use crate::context::ClientPackage;
+use crate::record::Record;
 use crate::{Reply, StorageError};
 
 /// Why a call needs no write.
@@ -7,6 +9,8 @@ use crate::{Reply, StorageError};
 pub(super) enum Stop {
     Reply(Box<Reply>),
     Storage(StorageError),
+    /// It pays the going price and finds no room, so it is only to be sent.
+    Unsaved(Box<ClientPackage>, Box<Record>),
 }
 
 impl From<Reply> for Stop {

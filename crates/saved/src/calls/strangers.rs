@@ -1,19 +1,25 @@
-//! A stranger's call that brings nothing new saves nothing.
+//! The strangers' calls that save nothing: those that bring nothing new, and those beyond their quota.
 //!
-//! Otherwise anybody could make records without end, and without a coin, by grouping other people's
+//! If the first did, anybody could make records without end, and without a coin, by grouping other people's
 //! transactions in new ways.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use ferro_chain::Txid;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{BidAccepted, MemberOutcome};
 
 use super::relations::readable;
-use crate::StorageError;
+use super::unpooled;
 use crate::ancestors::parents;
+use crate::cache::Shown;
+use crate::chain_status::RungOutlook;
+use crate::context::ClientPackage;
+use crate::reconciler::Reconciler;
 use crate::record::{Record, Submitter};
 use crate::records::Records;
+use crate::{Context, Reply, StorageError};
 
 /// Whether each member of a stranger's `record` has confirmed, or is a member of another that is open.
 pub(super) fn is_needless(
@@ -60,6 +66,23 @@ pub(super) fn is_needless(
         }
     }
     Ok(false)
+}
+
+/// Pools a package if there is room, and sends it to the builders. No record changes.
+pub(super) fn send_unsaved(
+    package: &ClientPackage,
+    record: Record,
+    reconciler: &mut Reconciler,
+    cx: &mut Context<'_>,
+) -> Reply {
+    let is_news = match unpooled::submit(package, reconciler, cx) {
+        Ok(verdict) => verdict.accepted.has_added(),
+        Err(refusal) => return Reply::Judged(Err(refusal)),
+    };
+    let record = Arc::new(record);
+    let txs = RungOutlook::of(record.txids(0), &record, cx.pool, cx.chain).unconfirmed;
+    reconciler.records.cache.send_unsaved(&Shown::new(record, 0, &txs, cx), is_news, cx.clock.now);
+    Reply::Unsaved
 }
 
 /// The member that descends from all the others, if there is one.

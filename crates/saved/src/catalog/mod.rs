@@ -1,6 +1,7 @@
 //! The little that memory holds of every record, and the index that finds one by txid or by coin.
 
 mod entry;
+mod priced;
 mod stats;
 
 use std::cell::LazyCell;
@@ -13,6 +14,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
 
 pub(super) use self::entry::{Entry, State, Told};
+use self::priced::PricedBytes;
 pub use self::stats::SavedStats;
 use super::disk::format::Serial;
 use super::index::SubjectIndex;
@@ -41,6 +43,8 @@ pub(super) struct Catalog {
     /// For each slot, whether its record has been waiting ever since it was first offered.
     is_refused: Vec<bool>,
     stats: SavedStats,
+    /// The [`stranger_bytes`](SavedStats::stranger_bytes), by what they pay.
+    strangers: PricedBytes,
     /// The fired records that have yet to be offered.
     unoffered_fired: u64,
     /// No record has had a higher one since the start.
@@ -78,6 +82,7 @@ impl Catalog {
             keep_blocks,
             is_refused: Vec::new(),
             stats: SavedStats::default(),
+            strangers: PricedBytes::default(),
             unoffered_fired: 0,
             highest_timestamp: Timestamp::default(),
             serials: is_member.then(Serials::default),
@@ -234,6 +239,11 @@ impl Catalog {
 
     pub(super) fn stats(&self) -> SavedStats {
         self.stats
+    }
+
+    /// The size on disk of those of strangers' open records that pay `price`.
+    pub(super) fn stranger_bytes_paying(&self, price: Priority) -> u64 {
+        self.strangers.paying(price)
     }
 
     /// Whether a record has been settled for so long that it ends.
@@ -408,6 +418,7 @@ impl Catalog {
         if entry.submitter == Submitter::Stranger {
             if entry.is_open() && entry.state != State::Unjudged {
                 stats.stranger_bytes = stats.stranger_bytes.strict_add_signed(bytes);
+                self.strangers.add(entry.priority, bytes);
             }
             return;
         }

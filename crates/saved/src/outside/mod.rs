@@ -68,6 +68,7 @@ impl Saved {
         });
         if let Some((slot, record)) = owner {
             self.reconciler.note_outside(slot, &record);
+            self.anteroom.handle_answer(slot);
         }
     }
 

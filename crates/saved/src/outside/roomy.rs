@@ -12,6 +12,7 @@ use ferro_delivery::Majority;
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Bid, BidAccepted, Limits, Options, Pool, Reason, Refusal, SatRate};
 use ferro_relay::{childless, connected_parts};
+use ferro_wire::Moment;
 
 use crate::StorageError;
 use crate::catalog::{Catalog, Entry, RecordSlot, State};
@@ -156,7 +157,7 @@ impl Trial<'_> {
             if record.kind() == RecordKind::Ladder { cx.rung_price() } else { cx.saving_price };
         for family in connected_parts(&outlook.unconfirmed) {
             // A stranger could otherwise pin for nothing, with one package after another that no builder will take.
-            if !outlook.is_open() || is_doubted && !self.spends_all_coins_of(&family) {
+            if !outlook.is_open() || is_doubted && self.may_be_pinned_by(&family) {
                 continue;
             }
             let mut verdict = cx.dry_run((&family, &[]), record.is_verified, price, false);
@@ -169,12 +170,29 @@ impl Trial<'_> {
         Ok(families)
     }
 
-    fn spends_all_coins_of(&self, family: &[Tx]) -> bool {
+    /// Whether a family is in the package's way, and could be refused for a coin that the package does not spend. One
+    /// that is not in its way can only replace others that are.
+    fn may_be_pinned_by(&self, family: &[Tx]) -> bool {
         let spent = BTreeSet::from_iter(self.all().flat_map(Tx::outpoints));
         let own = BTreeSet::from_iter(family.iter().map(Tx::txid));
-        let mut coins = family.iter().flat_map(Tx::outpoints);
-        coins.all(|coin| spent.contains(&coin) || own.contains(&coin.txid))
+        let coins = || family.iter().flat_map(Tx::outpoints);
+        let is_in_the_way = coins().any(|coin| spent.contains(&coin))
+            || spent.iter().any(|coin| own.contains(&coin.txid));
+        is_in_the_way && !coins().all(|coin| spent.contains(&coin) || own.contains(&coin.txid))
     }
+}
+
+/// The latest of strangers' records in the way of `txs` that the builders have yet to answer for, and when it left.
+pub(crate) fn unanswered_rival(
+    txs: &[Tx],
+    Records { catalog, cache, .. }: &Records,
+    cx: &Context<'_>,
+) -> Option<(RecordSlot, Moment)> {
+    let is_doubted = |entry: &Entry| entry.submitter == Submitter::Stranger && may_be_held(entry);
+    let new = txs.iter().filter(|tx| !cx.pool.contains(&tx.txid()));
+    let found =
+        new.flat_map(|tx| rivals(tx, catalog, cx)).filter(|slot| is_doubted(&catalog[*slot]));
+    found.filter_map(|slot| Some((slot, cache.unanswered_since(slot)?))).max_by_key(|(_, at)| *at)
 }
 
 /// The block that conflicted a record may just have been undone.

@@ -1,7 +1,9 @@
 //! Readers are never shown two transactions that spend one coin.
 
+use ferro_delivery::Majority;
+
 use super::*;
-use crate::LadderSubmission;
+use crate::{BatchId, Effect, LadderSubmission};
 
 /// A pool that has room only for what pays more than 1,000 sat/vB.
 fn full_relay() -> Rig {
@@ -161,6 +163,47 @@ fn a_strangers_unanswered_pins_keep_no_claim_out() {
         rig.submit_as_stranger(&[&pin]).unwrap();
     }
     rig.submit_as_stranger(&[&spend(&[coin(0)], 3_000).build()]).unwrap();
+}
+
+#[test]
+fn a_strangers_rival_waits_for_the_builders_and_holds_up_only_its_batch() {
+    for (majority, is_accepted) in [(Majority::Holds, false), (Majority::HoldsRival, true)] {
+        let mut rig = full_relay();
+        let first = spend(&[coin(0), coin(1)], 9_000).build();
+        let rival = spend(&[coin(0), coin(2)], 5_000).build();
+        let child = spend(&[Utxo::of(&rival, 0)], 5_000).build();
+        let calls =
+            [&first, &rival, &child].map(|tx| rig.call_as_stranger(&[tx], Some(BatchId(1))));
+        rig.run_for(Duration::from_millis(500));
+        assert_eq!(calls.map(|call| rig.replies.contains_key(&call)), [true, false, false]);
+        let parcel = std::iter::from_fn(|| rig.saved.poll_effect()).find_map(|it| match it {
+            Effect::Package { id, .. } => Some(id),
+            _ => None,
+        });
+        let wallets = rig.send(&[&spend(&[coin(2)], 100).build()]);
+        rig.verdict(wallets).unwrap_err();
+
+        rig.saved.handle_majority((parcel.unwrap(), first.txid(), majority));
+        rig.run_for(Duration::from_millis(1));
+        assert_eq!(calls.map(|call| rig.verdict(call).is_ok()), [true, is_accepted, is_accepted]);
+    }
+}
+
+#[test]
+fn an_unanswered_withdrawal_ends_a_pin_that_the_builders_have_held() {
+    let mut rig = full_relay();
+    let [pin, withdrawal] = [([0, 1], 300_000), ([1, 2], 330_000)]
+        .map(|(coins, fee_sat)| spend(&coins.map(coin), fee_sat).pad(20_000).build());
+    rig.submit_as_stranger(&[&pin]).unwrap();
+    while let Some(effect) = rig.saved.poll_effect() {
+        if let Effect::Package { id, .. } = effect {
+            rig.saved.handle_majority((id, pin.txid(), Majority::Holds));
+        }
+    }
+    let claim = spend(&[coin(0)], 3_000).build();
+    rig.submit(&[&claim]).unwrap_err();
+    rig.submit_as_stranger(&[&withdrawal]).unwrap();
+    rig.submit(&[&claim]).unwrap();
 }
 
 #[test]

@@ -32,9 +32,11 @@ impl Rig {
         let request = Request::Submit(Submission { txs, max_feerate: None, by_courier: false });
         let sequence = Sequence { submitter: Submitter::Stranger, ..Sequence::default() };
         let id = self.call_in(sequence, request);
-        let verdict = self.verdict(id);
-        self.settle();
-        verdict
+        match self.reply(id) {
+            Reply::Judged(verdict) => verdict,
+            Reply::Unsaved => Err(Refusal::new(ferro_pool::Reason::StorageFailed, "only sent")),
+            other => panic!("{other:?}"),
+        }
     }
 }
 

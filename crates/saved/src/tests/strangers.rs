@@ -4,7 +4,7 @@ mod witnesses;
 
 use super::*;
 use crate::PackageState::{Pooled, Waiting};
-use crate::Submitter;
+use crate::{BatchId, Effect, Submitter};
 
 #[test]
 fn naming_a_parent_hides_no_added_coin() {
@@ -46,11 +46,17 @@ impl Rig {
 
     /// Returns whether it was acknowledged.
     fn broadcast(&mut self, txs: &[&Tx]) -> bool {
+        let call = self.call_as_stranger(txs, None);
+        matches!(self.reply(call), Reply::Judged(Ok(_)))
+    }
+
+    pub(super) fn call_as_stranger(&mut self, txs: &[&Tx], batch: Option<BatchId>) -> CallId {
         let txs = txs.iter().copied().cloned().collect();
         let request = Request::Submit(Submission { txs, max_feerate: None, by_courier: true });
-        let call = self
-            .call_in(Sequence { submitter: Submitter::Stranger, ..Sequence::default() }, request);
-        matches!(self.reply(call), Reply::Judged(Ok(_)))
+        self.call_in(
+            Sequence { submitter: Submitter::Stranger, batch, ..Sequence::default() },
+            request,
+        )
     }
 }
 
@@ -144,4 +150,44 @@ fn a_call_reads_no_record_that_only_shares_its_parent() {
     let (txs, by_courier) = (vec![payout], true);
     let reply = rig.answer(Request::Submit(Submission { txs, max_feerate: None, by_courier }));
     assert_eq!(reply.refusal(), None);
+}
+
+#[test]
+fn each_rise_of_the_price_makes_room_and_the_rest_is_sent_unsaved() {
+    for rig in [Rig::new(Limits::default()), Rig::leader()] {
+        let (mut rig, mut coins) = (rig.with_stranger_quota(4_000), (0..).map(coin));
+        let mut pay = |rig: &mut Rig, price: u64| {
+            let tx = spend(&[coins.next().unwrap()], 150 * price).build();
+            while rig.saved.poll_effect().is_some() {}
+            let call = rig.call_as_stranger(&[&tx], None);
+            (rig.reply(call), tx)
+        };
+        for rise in 1..7 {
+            let price = 1 << rise;
+            rig.going_price = Some(FeeRate::new(price as i64, 1));
+            let mut saved_count = 0;
+            let unsaved = loop {
+                match pay(&mut rig, price) {
+                    (Reply::Judged(Ok(_)), _) => saved_count += 1,
+                    (Reply::Unsaved, tx) => break tx,
+                    (other, _) => panic!("{other:?}"),
+                }
+            };
+            assert!(saved_count >= 10 || rise > 4, "{saved_count} at {price}");
+            assert!(rig.saved.stats().stranger_bytes <= 16_000);
+            assert!(rig.pool.contains(&unsaved.txid()) && rig.state(&unsaved).is_none());
+            let sent = std::iter::from_fn(|| rig.saved.poll_effect()).find_map(|it| match it {
+                Effect::Package { id, contents, is_new: true } => Some((id, contents.txs)),
+                _ => None,
+            });
+            let (id, txs) = sent.expect("it is sent");
+            assert_eq!(*txs, [unsaved]);
+            rig.run_for(Duration::from_secs(13));
+            let mut effects = std::iter::from_fn(|| rig.saved.poll_effect());
+            assert!(effects.any(|it| matches!(it, Effect::Forget(forgotten) if forgotten == id)));
+            let (reply, cheap) = pay(&mut rig, price / 2);
+            assert_eq!(reply.refusal().unwrap().reason, ferro_pool::Reason::StorageFailed);
+            assert!(!rig.pool.contains(&cheap.txid()));
+        }
+    }
 }

@@ -23,14 +23,15 @@ const VERBOSE: Param =
 pub(super) const METHODS: &[Method] = &[
     Method {
         name: "getmempoolinfo",
-        about: "Describes the pool. `mempoolminfee` is its floor. `goingprice` is the next block's \
+        about: "Describes the pool. A small payment at `mempoolminfee` is accepted, which in a full \
+                pool can be above its `floor`. `goingprice` is the next block's \
                 feerate by `pricereports` builders' reports, and a package that pays it is saved \
                 even under the floor. `blockprice` is the median of the last three blocks' prices.",
         params: &[],
         result: "`{loaded, size, bytes, usage, total_fee, maxmempool, mempoolminfee, minrelaytxfee, \
                  incrementalrelayfee, unbroadcastcount, fullrbf, permitbaremultisig, \
-                 maxdatacarriersize, limitclustercount, limitclustersize, optimal, goingprice, \
-                 pricereports, blockprice}`.",
+                 maxdatacarriersize, limitclustercount, limitclustersize, optimal, floor, \
+                 goingprice, pricereports, blockprice}`.",
         plan: |_| Ok(Plan::read(getmempoolinfo)),
     },
     Method {
@@ -107,6 +108,7 @@ fn getmempoolinfo(node: &Node) -> Outcome {
         limitclustercount: usize,
         limitclustersize: u32,
         optimal: bool,
+        floor: Coins,
         goingprice: Coins,
         pricereports: usize,
         blockprice: Coins,
@@ -114,6 +116,8 @@ fn getmempoolinfo(node: &Node) -> Outcome {
     let pool = node.pool();
     let (totals, limits) = (pool.totals(), pool.limits());
     let (minrelaytxfee, incrementalrelayfee) = relay_feerates(pool);
+    // A full pool refuses what it would evict at once, and that does not raise its floor.
+    let accepted = pool.entry_price().lower(node.saving_price());
     Answer::of(Info {
         loaded: true,
         size: totals.txs,
@@ -121,7 +125,7 @@ fn getmempoolinfo(node: &Node) -> Outcome {
         usage: pool.allocated_bytes(),
         total_fee: Coins(totals.fee_sat),
         maxmempool: limits.max_vbytes,
-        mempoolminfee: Coins::at_least_per_kvb(pool.floor()),
+        mempoolminfee: Coins::at_least_per_kvb(pool.floor().higher(accepted)),
         minrelaytxfee,
         incrementalrelayfee,
         unbroadcastcount: 0,
@@ -131,6 +135,7 @@ fn getmempoolinfo(node: &Node) -> Outcome {
         limitclustercount: limits.cluster_txs,
         limitclustersize: limits.cluster_vbytes,
         optimal: pool.is_optimal(),
+        floor: Coins::at_least_per_kvb(pool.floor()),
         goingprice: Coins::at_least_per_kvb(node.going_price()),
         pricereports: node.report_count(),
         blockprice: Coins::at_least_per_kvb(node.recent_block_price()),

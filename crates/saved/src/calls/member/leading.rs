@@ -144,7 +144,8 @@ impl Calls {
                 ready.extend(self.line.pass(ticket));
             }
             Err(stop) => {
-                self.answer(ticket, &call, stop.into_reply(&call.request), cx);
+                let reply = stop.conclude(&call.request, reconciler, cx);
+                self.answer(ticket, &call, reply, cx);
                 return true;
             }
         }
@@ -242,7 +243,7 @@ impl Calls {
         }
         let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
         if call.is_some_and(|call| !call.is_free) {
-            self.quota.check((&size, &draft), &self.writing, &reconciler.records, cx)?;
+            draft = self.quota.admit((&size, draft), &self.writing, &reconciler.records, cx)?;
         }
         if is_parked {
             self.park_call(draft, reconciler, cx)?;
