@@ -67,6 +67,8 @@ pub struct Options {
     pub outlast_faults: bool,
     /// Whether the traffic is signed with real ECDSA.
     pub signs_with_ecdsa: bool,
+    /// Whether its rescues are, in any case.
+    pub signs_rescues_with_ecdsa: bool,
     /// Where to write the history: the [`Setup`], then each [`Event`], as lines of JSON.
     pub history: Option<PathBuf>,
     /// Where to announce each acknowledgement: the node, and the submission's last txid.
@@ -92,6 +94,7 @@ impl Options {
             mine_at_end: false,
             outlast_faults: false,
             signs_with_ecdsa: false,
+            signs_rescues_with_ecdsa: false,
             history: None,
             acknowledgements: None,
             show_progress: false,
@@ -188,7 +191,8 @@ async fn begin(
     let end_coin =
         end_coin.filter(|end| *end <= coins.end).ok_or(LoadError::OutOfCoins(coins.end))?;
     let workload = Workload::new(profile, &terrain, first_coin..end_coin, *seed)
-        .with_ecdsa(options.signs_with_ecdsa);
+        .with_ecdsa(options.signs_with_ecdsa)
+        .with_ecdsa_rescues(options.signs_rescues_with_ecdsa);
 
     let meters = closing::read_meters(&nodes).await;
     let start = Instant::now();

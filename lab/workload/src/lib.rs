@@ -147,6 +147,12 @@ impl Workload {
         self
     }
 
+    /// The same for its rescues alone.
+    pub fn with_ecdsa_rescues(mut self, is_real: bool) -> Self {
+        self.mint.signs_rescues_with_ecdsa = is_real;
+        self
+    }
+
     /// The same traffic, for pools whose floors others may raise to `feerate`, in sat/vB.
     pub fn with_floor(mut self, feerate: f64) -> Self {
         self.mint.market.expect_floor(feerate);

@@ -80,6 +80,7 @@ pub(super) struct Mint {
     pub(super) rng: ChaCha8Rng,
     pub(super) market: Market,
     pub(super) signs_with_ecdsa: bool,
+    pub(super) signs_rescues_with_ecdsa: bool,
     coins: Range<u32>,
     parents: u64,
     parents_under_floor: u64,
@@ -87,7 +88,16 @@ pub(super) struct Mint {
 
 impl Mint {
     pub(super) fn new(market: Market, coins: Range<u32>, rng: ChaCha8Rng) -> Self {
-        Self { rng, market, signs_with_ecdsa: false, coins, parents: 0, parents_under_floor: 0 }
+        let (signs_with_ecdsa, signs_rescues_with_ecdsa) = (false, false);
+        Self {
+            rng,
+            market,
+            signs_with_ecdsa,
+            signs_rescues_with_ecdsa,
+            coins,
+            parents: 0,
+            parents_under_floor: 0,
+        }
     }
 
     /// Whether there are coins enough for the largest package.
@@ -146,6 +156,8 @@ impl Mint {
 
     /// A zero-fee version 3 commitment, usually without HTLCs, and the child on its anchor.
     pub(super) fn rescue(&mut self) -> Built {
+        let others = self.signs_with_ecdsa;
+        self.signs_with_ecdsa |= self.signs_rescues_with_ecdsa;
         let htlcs = heavy_tailed(&mut self.rng, 1.8, 221) - 1;
         let funding = self.fresh();
         let commitment = self.spending(&[funding]).version(3).outputs(2).anchor();
@@ -154,6 +166,7 @@ impl Mint {
         let feerate = self.market.rescue_feerate(&mut self.rng);
         let inputs = vec![Utxo::anchor_of(&parent).into(), self.fresh()];
         let child = self.fund(inputs, feerate, parent.vsize(), |child| child.version(3)).build();
+        self.signs_with_ecdsa = others;
         Built { txs: vec![parent, child], feerate }
     }
 

@@ -39,6 +39,11 @@ pub struct Args {
     // `journal/payments-together.md`.
     #[arg(long)]
     mine_at_end: bool,
+    /// Sign rescues with real ECDSA, as Lightning nodes do
+    // It shows what their signatures cost a relay. It is off because signing takes the load's own time.
+    // Turn it on to measure a mass exit, as `lab/tools/dense-relays --storm` does for `journal/feed.md`.
+    #[arg(long)]
+    ecdsa_rescues: bool,
     /// How many runs like this one load the network at once. Give each its own seed and history
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     shards: u32,
@@ -112,6 +117,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     options.profile.shards = args.shards;
     options.first_coin = args.first_coin;
     options.mine_at_end = args.mine_at_end;
+    options.signs_rescues_with_ecdsa = args.ecdsa_rescues;
     let history = args.history.unwrap_or_else(|| args.dir.join("history.jsonl"));
     options.history = (!args.no_history).then_some(history);
     until_interrupted(async {
