@@ -94,7 +94,7 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
     if watched.is_empty() {
         return Err(AttackError::Builders);
     }
-    let fork = Fork::prepare(directory, [old, new], &clients, undone).await?;
+    let fork = Fork::prepare(directory, [old, new], &clients, undone, Vec::new()).await?;
 
     let (stop, stopped) = watch::channel(false);
     let watch = |client: &Client| watch_templates(client.clone(), stopped.clone());
@@ -127,6 +127,14 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
     Ok(report)
 }
 
+/// A package for the old branch, and a rival of it for the new one.
+pub struct DoubleSpend {
+    /// A parent and its child, dear enough to make any block.
+    pub old: [Tx; 2],
+    /// It spends a coin of either.
+    pub new: Tx,
+}
+
 /// Two branches of six blocks, of which the network follows the old one.
 pub struct Fork {
     /// How many transactions the old branch holds.
@@ -137,15 +145,18 @@ pub struct Fork {
 }
 
 impl Fork {
-    /// Has `old` make its branch, waits until `followers` are on it, and has `new` make the other.
+    /// Has `old` make its branch, waits until `followers` are on it, and has `new` make the other. The branches
+    /// get `more` double spends beside their own.
     pub async fn prepare(
         directory: &Directory,
         [old, new]: [&Client; 2],
         followers: &[Client],
         undone: Undone,
+        more: Vec<DoubleSpend>,
     ) -> Result<Self, AttackError> {
         let first = directory.reserve_coins(COIN_COUNTER, FIRST_ATTACKER_COIN, DOUBLE_SPENDS)?;
-        let (victims, rivals) = double_spends(first);
+        let (victims, rivals): (Vec<_>, Vec<_>) =
+            double_spends(first).chain(more).map(|it| (it.old, it.new)).unzip();
         let (base, undone_txs) = grow_old_branch(old, undone, &victims).await?;
         await_tip(followers, old.call("getbestblockhash", ()).await?).await?;
 
@@ -173,16 +184,14 @@ impl Fork {
     }
 }
 
-/// For each coin: a payment with a child, dear enough to make any block, and a rival payment.
-fn double_spends(first_coin: u32) -> (Vec<[Tx; 2]>, Vec<Tx>) {
+/// For each coin: a payment with a child, and a rival payment.
+fn double_spends(first_coin: u32) -> impl Iterator<Item = DoubleSpend> {
     let spend = |coin: Utxo, fee_sat| TxBuilder::new([coin]).fee_sat(fee_sat).build();
-    (first_coin..first_coin + DOUBLE_SPENDS)
-        .map(|coin| {
-            let parent = spend(Utxo::genesis(coin), 200_000);
-            let child = spend(Utxo::of(&parent, 0), 200_000);
-            ([parent, child], spend(Utxo::genesis(coin), 1_000))
-        })
-        .unzip()
+    (first_coin..first_coin + DOUBLE_SPENDS).map(move |coin| {
+        let parent = spend(Utxo::genesis(coin), 200_000);
+        let child = spend(Utxo::of(&parent, 0), 200_000);
+        DoubleSpend { old: [parent, child], new: spend(Utxo::genesis(coin), 1_000) }
+    })
 }
 
 /// Returns the height below the six blocks, and how many transactions they hold.

@@ -154,10 +154,11 @@ impl Watch {
     }
 
     /// For a watch on a rescue and its displacer, which is withdrawn at `withdrawn`. Ends when 95%
-    /// of the builders hold the rescue after that.
-    pub(super) async fn comeback(mut self, withdrawn: Instant) -> Return {
+    /// of the builders that are not `left_out` hold the rescue after that.
+    pub(super) async fn comeback(mut self, withdrawn: Instant, left_out: &[usize]) -> Return {
         let builders = self.run.setup.builders;
         let mut comeback = Comeback::new(builders, self.run.now_us(), self.micros(withdrawn));
+        left_out.iter().for_each(|builder| comeback.remove_builder(*builder));
         while let Some(Sighting { builder, poll, holds }) =
             self.next_before(withdrawn + PATIENCE).await
         {

@@ -87,7 +87,7 @@ fn the_hostile_benchmark_runs_every_attack_and_times_every_class() {
     assert_eq!(report["gates"]["dead_nodes"], 0);
     let rows = report["rows"].as_array().unwrap();
     let classes: BTreeSet<_> = rows.iter().map(|row| row["class"].as_str().unwrap()).collect();
-    assert_eq!(classes.len(), 10, "{classes:?}");
+    assert_eq!(classes.len(), 11, "{classes:?}");
     assert!(rows.iter().any(|row| row["p50_s"].is_number()), "nothing arrived: {rows:?}");
 }
 

@@ -1,6 +1,7 @@
 //! One channel's transactions, the wallet's and the attacker's, all with real signatures.
 
 use ferro_actors::channel::anchor_child;
+use ferro_attack::reorg::DoubleSpend;
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 
@@ -81,6 +82,14 @@ impl Channel {
         let displacer = anchor_child(commitment, self.attacker_coin()).fee_sat(fee_sat - STEP_SAT);
         let withdrawal = TxBuilder::new([self.attacker_coin()]).fee_sat(fee_sat);
         ([displacer.ecdsa().build(), withdrawal.ecdsa().build()], fee_sat)
+    }
+
+    /// The same two, dear enough for any block.
+    pub(super) fn double_spend(&self) -> DoubleSpend {
+        let [commitment, _] = self.rescue();
+        let rival = anchor_child(&commitment, self.attacker_coin()).fee_sat(2 * OUTBID_SAT);
+        let withdrawal = TxBuilder::new([self.attacker_coin()]).fee_sat(STEP_SAT);
+        DoubleSpend { old: [commitment, rival.ecdsa().build()], new: withdrawal.ecdsa().build() }
     }
 
     fn commitment(&self, outputs: usize) -> TxBuilder {

@@ -27,6 +27,8 @@ pub enum Class {
     Gateway,
     /// It is sent while six blocks are undone.
     Reorg,
+    /// Its rival is in those blocks, and the new branch spends that rival's fee coin. It must come back by itself.
+    Revived,
     /// It is sent while free junk crosses every link.
     SplitRelay,
     /// The relays' pools are full of junk that outbids it.
@@ -67,6 +69,7 @@ impl Class {
             Self::Ladder => "ladder",
             Self::Gateway => "gateway",
             Self::Reorg => "reorg",
+            Self::Revived => "revived",
             Self::SplitRelay => "split-relay",
             Self::SplitFlush => "split-flush",
         }
@@ -86,9 +89,19 @@ impl Class {
         Duration::from_millis(match self {
             Self::Storm | Self::Flooded | Self::Reorg | Self::SplitRelay | Self::SplitFlush => 200,
             Self::OnePeer | Self::Pinned | Self::Cycled | Self::Ladder | Self::Gateway => 400,
+            Self::Revived => 1_000,
             // The jammer can keep up only so many at once.
             Self::Jammed => 2_000,
         })
+    }
+
+    /// For a class that is timed at each builder from when its rival leaves there: what its longer time is called.
+    pub(super) fn longer_time(self) -> Option<&'static str> {
+        match self {
+            Self::Cycled => Some(" whole absence"),
+            Self::Revived => Some(" from order"),
+            _ => None,
+        }
     }
 
     /// How long before its clock starts a rival may be in the pools, if it has one.

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Bench;
 use super::class::Class;
+use super::rescues::Buried;
 
 /// For making both branches, for the old one to get around, and for the network to switch.
 const PREPARATION_PATIENCE: Duration = Duration::from_secs(35);
@@ -41,9 +42,11 @@ pub(super) async fn run(bench: &mut Bench<'_>, undone: Undone) -> Reorganization
     let (old, new) = (spared[0].clone(), client(bench.cast.reorganizer()));
     // From here on the reorganizer is no honest builder, for the timed ordinary traffic either.
     bench.run.watchlist().set_running(bench.cast.reorganizer(), false, bench.run.now_us());
+    let buried = bench.wallets.bury(RESCUES_FOR).await;
     let prepare = async {
+        let more = buried.iter().map(Buried::double_spend).collect();
         let rival = std::slice::from_ref(&new);
-        Fork::prepare(&bench.listing.directory, [&old, &new], rival, undone).await
+        Fork::prepare(&bench.listing.directory, [&old, &new], rival, undone, more).await
     };
     let fork =
         timeout(PREPARATION_PATIENCE, prepare).await.unwrap_or(Err(CallError::TimedOut.into()));
@@ -62,6 +65,7 @@ pub(super) async fn run(bench: &mut Bench<'_>, undone: Undone) -> Reorganization
 
     let start = Instant::now();
     bench.wallets.schedule(Class::Reorg, start..start + RESCUES_FOR, &[]);
+    bench.wallets.revive(buried, start);
     report.undone_txs = fork.undone_txs;
     if let Ok(Ok(tip)) = timeout(SWITCH_PATIENCE, fork.decide(&new)).await {
         let decided = Instant::now();

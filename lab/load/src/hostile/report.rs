@@ -63,9 +63,9 @@ pub(super) struct Row {
     #[serde(flatten)]
     pub(super) time: Percentiles,
     pub(super) late: usize,
-    /// Cycled rescues have none.
+    /// Rescues that come back by themselves have none.
     pub(super) stages: Option<Stages>,
-    /// For cycled rescues, the whole time for which they were gone.
+    /// For those, their [longer time](Class::longer_time).
     pub(super) absence: Option<Percentiles>,
 }
 
@@ -135,7 +135,9 @@ impl Row {
                 path,
                 time: own.clone().map(|outcome| outcome.time_s).collect(),
                 late: own.clone().filter(|outcome| outcome.time_s > PROMISED_S).count(),
-                stages: (class != Class::Cycled)
+                stages: class
+                    .longer_time()
+                    .is_none()
                     .then(|| Stages::of(own.clone().filter_map(|outcome| outcome.timeline))),
                 absence: (absence.count > 0).then_some(absence),
             }

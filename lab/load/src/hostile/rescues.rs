@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use bitcoin::hex::DisplayHex;
 use ferro_attack::pins::MOVE;
+use ferro_attack::reorg::DoubleSpend;
 use ferro_chain::{Tx, Txid};
 use ferro_launcher::NodeEntry;
-use ferro_measure::Ledger;
+use ferro_measure::{Ledger, Return};
 use ferro_rpc::client::{CallError, RpcError};
 use futures_util::FutureExt;
-use futures_util::future::FusedFuture;
+use futures_util::future::{FusedFuture, join_all};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -67,11 +68,11 @@ pub(super) struct Outcome {
     pub(super) due: Instant,
     /// Infinite if it was refused, or did not arrive, as it cannot once a rival has confirmed.
     pub(super) time_s: f64,
-    /// A cycled rescue has none, since it comes back by itself.
+    /// A rescue that comes back by itself has none.
     pub(super) timeline: Option<Timeline>,
     /// When its node had answered, if it did.
     acknowledged_at: Option<Instant>,
-    /// For a cycled rescue, the whole time for which it was gone.
+    /// For such a one, its [longer time](Class::longer_time).
     pub(super) absence_s: Option<f64>,
     pub(super) refusal: Option<String>,
     /// Any one of these must confirm by the deadline.
@@ -88,6 +89,18 @@ pub(super) struct Rescue {
     node: usize,
     /// When its clock starts.
     due: Instant,
+}
+
+/// A rescue that has been handed over, and whose rival is yet to be confirmed and undone.
+pub(super) struct Buried {
+    rescue: Rescue,
+    reply: Result<(), String>,
+}
+
+impl Buried {
+    pub(super) fn double_spend(&self) -> DoubleSpend {
+        self.rescue.channel().double_spend()
+    }
 }
 
 impl Wallets {
@@ -142,6 +155,24 @@ impl Wallets {
             Rescue { shared, class, path, number: self.channels, node, due }
         };
         slots.take_while(|slot| *slot < span.end).enumerate().map(rescue).collect()
+    }
+
+    /// Hands over, all at once, as many rescues to be revived as `span` would have.
+    pub(super) async fn bury(&mut self, span: Duration) -> Vec<Buried> {
+        let now = Instant::now();
+        let drawn = Path::ALL.map(|path| self.draw(Class::Revived, path, now..now + span));
+        let submit = async |rescue: Rescue| {
+            let reply = timeout(PATIENCE, rescue.submit(&rescue.uncontested())).await;
+            Buried { rescue, reply: reply.unwrap_or(Err("no reply".into())) }
+        };
+        join_all(drawn.into_iter().flatten().map(submit)).await
+    }
+
+    /// Times those through the reorganization that is ordered at `due`.
+    pub(super) fn revive(&mut self, buried: Vec<Buried>, due: Instant) {
+        for Buried { rescue, reply } in buried {
+            self.playing.spawn(async move { Rescue { due, ..rescue }.revived(reply).await });
+        }
     }
 
     pub(super) fn play(&mut self, rescue: Rescue) {
@@ -227,13 +258,26 @@ impl Rescue {
             sleep_until(self.due - MOVE).await;
             let packages: [&[Tx]; 2] = [&txs[1..], &[displacer]];
             let watch = self.shared.lookout.watch(self.number.into(), self.due, &packages);
-            watch.comeback(self.due).await
+            watch.comeback(self.due, &[]).await
         };
         let (mut outcome, comeback) = self.outcome(&txs[1..], self.submit(&txs), comeback).await;
         outcome.time_s =
             comeback.as_ref().map_or(f64::INFINITY, |comeback| comeback.after_conflict_s);
         outcome.absence_s = Some(comeback.map_or(f64::INFINITY, |comeback| comeback.absence_s));
         outcome
+    }
+
+    /// A builder's switch shows as the rival's leaving its chain.
+    async fn revived(&self, reply: Result<(), String>) -> Outcome {
+        let ([_, child], [_, rival]) = (self.uncontested(), self.channel().double_spend().old);
+        let packages: [&[Tx]; 2] = [&[child], &[rival]];
+        // It stays in every poll, however late the switch comes.
+        let watch = self.shared.lookout.watch(self.number.into(), self.due + PATIENCE, &packages);
+        let hostile = [self.shared.cast.reorganizer()];
+        let comeback = watch.comeback(self.due, &hostile);
+        let (outcome, comeback) = self.outcome(packages[0], async { reply }, comeback).await;
+        let Return { after_conflict_s, after_withdrawal_s, .. } = comeback.unwrap_or(Return::NEVER);
+        Outcome { time_s: after_conflict_s, absence_s: Some(after_withdrawal_s), ..outcome }
     }
 
     /// Makes the submission when it is due, and times any of `children` to the builders. A pool
@@ -281,7 +325,7 @@ impl Rescue {
         let (height, measured) =
             tokio::join!(self.shared.run.recorder.read(Ledger::height), measured);
         // The block that decides a reorganization was made without a look at this rescue.
-        let lost_blocks = u32::from(self.class == Class::Reorg);
+        let lost_blocks = u32::from(matches!(self.class, Class::Reorg | Class::Revived));
         let outcome = Outcome {
             class: self.class,
             path: self.path,

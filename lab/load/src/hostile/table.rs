@@ -116,9 +116,9 @@ impl Report {
                 _ => "-".to_owned(),
             };
             line(class.label(), Path::ALL.map(cell))?;
-            if class == Class::Cycled {
+            if let Some(label) = class.longer_time() {
                 let absence = |path| row(path).and_then(|row| row.absence.as_ref().map(spread));
-                line(" whole absence", Path::ALL.map(|path| absence(path).unwrap_or_default()))?;
+                line(label, Path::ALL.map(|path| absence(path).unwrap_or_default()))?;
             }
         }
         let acknowledged = |path| {
