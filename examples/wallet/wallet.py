@@ -47,7 +47,7 @@ def call(node, method, *params):
 
 def submit(node, package):
     """Returns None once the package is saved, or else the refusal."""
-    result = call(node, "submitpackage", [b2x(tx.serialize()) for tx in package], 0)
+    result = call(node, "submitpackage", [b2x(tx.serialize()) for tx in package])
     return result.get("refusal")
 
 

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-679 of 700 are fixed, and 13 are physical limits.
+681 of 702 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -197,6 +197,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | fixed |
 | [disarmed-ladder-fires-between-two-restores](disarmed-ladder-fires-between-two-restores.md) | 1 | broken promise | fixed |
 | [electrum-keeps-the-fee-cap](electrum-keeps-the-fee-cap.md) | 1 | broken promise | fixed |
+| [electrum-sends-any-fee](electrum-sends-any-fee.md) | 1 | broken promise | fixed |
 | [every-ladder-pays-for-one-rival](every-ladder-pays-for-one-rival.md) | 1 | broken promise | fixed |
 | [evicted-fee-coin-keeps-a-justice-armed](evicted-fee-coin-keeps-a-justice-armed.md) | 1 | broken promise | fixed |
 | [followers-own-pool-raises-a-ladder](followers-own-pool-raises-a-ladder.md) | 1 | broken promise | fixed |
@@ -680,6 +681,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [payment-keeps-its-old-feerate](payment-keeps-its-old-feerate.md) | 3 | broken promise | fixed |
 | [payments-are-late-on-the-small-side-of-a-split](payments-are-late-on-the-small-side-of-a-split.md) | 3 | broken promise | fixed |
 | [quick-catch-up-skips-the-refill](quick-catch-up-skips-the-refill.md) | 3 | broken promise | fixed |
+| [quote-leads-into-the-default-fee-cap](quote-leads-into-the-default-fee-cap.md) | 3 | broken promise | fixed |
 | [receipt-under-the-floor-is-missed](receipt-under-the-floor-is-missed.md) | 3 | broken promise | fixed |
 | [refills-wait-for-the-only-refilled-node](refills-wait-for-the-only-refilled-node.md) | 3 | broken promise | fixed |
 | [refusal-expires-among-many-packages](refusal-expires-among-many-packages.md) | 3 | broken promise | fixed |

@@ -19,8 +19,8 @@
 
 ## Fix
 
-The server passes a `maxfeerate` of 0 with every broadcast. A cap on the whole package was not chosen, since a dear pin can pass any cap, and the client could not lift it.
+At first the server passed a `maxfeerate` of 0 with every broadcast, and so [caught no mistake](electrum-sends-any-fee.md). Now [the default cap](../fee-cap.md) goes by the whole package.
 
 ## Cost
 
-Nothing at the server catches a client's mistaken fee.
+None.

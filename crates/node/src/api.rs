@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use ferro_chain::{Block, ChainJob, ChainOutcome, InvalidateError, Tx, Txid};
 use ferro_group::{LogWrite, ResumeError};
-use ferro_linearize::FeeRate;
 use ferro_pool::Returning;
 use ferro_relay::LinkAction;
 use ferro_relay::forks::{ForkJob, ForkOutcome};
@@ -108,7 +107,7 @@ pub enum Call {
         /// Its transactions, in any order.
         txs: Vec<Tx>,
         /// Refuse it if a new transaction by itself pays more than this.
-        max_feerate: Option<FeeRate>,
+        max_feerate: Option<ferro_saved::FeeCap>,
     },
     /// Describe the latest saved package that holds this txid.
     PackageStatus(Txid),

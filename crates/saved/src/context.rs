@@ -10,6 +10,7 @@ use ferro_pool::{
 use ferro_wire::Clock;
 
 use super::ancestors::pooled_tx;
+use super::calls::request::FeeCap;
 use super::ladder::base::Heights;
 use super::log::Log;
 
@@ -49,7 +50,9 @@ pub(super) struct ClientPackage {
     pub(super) txs: Vec<Tx>,
     /// Its ancestors that are saved here, and that the floor keeps out of the pool.
     pub(super) ancestors: Vec<Tx>,
-    pub(super) max_feerate: Option<FeeRate>,
+    pub(super) max_feerate: Option<FeeCap>,
+    /// See [`Options::withheld_sat`].
+    pub(super) withheld_sat: u64,
     /// Whether these very witnesses have been checked.
     pub(super) is_verified: bool,
     /// Whether it came by `sendrawtransaction`, which fails if its transaction is confirmed.
@@ -63,12 +66,13 @@ pub(super) struct ClientPackage {
 }
 
 impl ClientPackage {
-    pub(super) fn new(txs: Vec<Tx>, ancestors: Vec<Tx>, max_feerate: Option<FeeRate>) -> Self {
+    pub(super) fn new(txs: Vec<Tx>, ancestors: Vec<Tx>, max_feerate: Option<FeeCap>) -> Self {
         let [is_verified, is_lone, is_rung, is_behind, is_behind_all] = [false; 5];
         Self {
             txs,
             ancestors,
             max_feerate,
+            withheld_sat: 0,
             is_verified,
             is_lone,
             is_rung,
@@ -193,10 +197,10 @@ impl Context<'_> {
     }
 
     fn terms_of<'t>(&self, client_package: &'t ClientPackage) -> (Bid<'t>, Options) {
-        let ClientPackage { txs, ancestors, max_feerate, is_verified, .. } = client_package;
+        let ClientPackage { txs, ancestors, withheld_sat, is_verified, .. } = client_package;
         let options = Options {
             unix_s: self.clock.unix_s().into(),
-            max_feerate: *max_feerate,
+            withheld_sat: *withheld_sat,
             quote: true,
             skip_signatures: *is_verified,
             ..Options::default()

@@ -109,7 +109,7 @@ use calls::anteroom::Anteroom;
 pub use calls::request::{
     AbandonError, BatchId, ImportOutcome, LadderSubmission, LadderVerdict, Routing, Submission,
 };
-pub use calls::request::{Request, Sequence, Test};
+pub use calls::request::{FeeCap, Request, Sequence, Test};
 pub use catalog::SavedStats;
 use checks::{Checks, Owner};
 pub use completeness::{Incomplete, Loss, StoreId};

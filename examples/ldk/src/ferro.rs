@@ -179,7 +179,7 @@ impl Ferro {
     async fn submit(&self, txs: &[Transaction]) -> anyhow::Result<Option<Refusal>> {
         // Parents and children may come in any order, which is as much as LDK promises.
         let package: Vec<String> = txs.iter().map(serialize_hex).collect();
-        // The 0 turns off the fee cap, which would stop a small child from paying for a large parent.
+        // The 0 turns off the fee cap, since LDK sets its fees by what each claim is worth.
         self.save("submitpackage", &[json!(package), json!(0)]).await
     }
 

@@ -40,7 +40,7 @@ impl Node {
     /// Returns `None` once the package is saved, or else the refusal.
     pub fn submit(&self, package: &[&Transaction]) -> Result<Option<Refusal>> {
         let package: Vec<String> = package.iter().map(serialize_hex).collect();
-        let result = self.call("submitpackage", json!([package, 0]))?;
+        let result = self.call("submitpackage", json!([package]))?;
         Ok(Option::deserialize(&result["refusal"])?)
     }
 

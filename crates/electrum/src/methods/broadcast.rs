@@ -23,10 +23,8 @@ use crate::session::{Caller, node_error};
 
 /// Room for a commitment with 80 HTLCs, and for no more than 30 signatures.
 const SHORT_BROADCAST_DIGITS: usize = 8 << 10;
-/// The protocol has no way to lift `maxfeerate`, which would stop a small child from paying for a large parent.
-const NO_FEE_CAP: u8 = 0;
-/// The one reason for which a broadcast gets -25.
-const MISSING_INPUTS: &str = "bad-txns-inputs-missingorspent";
+/// The reasons for which a broadcast gets -25.
+const UNVERIFIED: [&str; 2] = ["bad-txns-inputs-missingorspent", "max-fee-exceeded"];
 /// For so long a node that is down or starting is tried again. ldk-node waits 5 s.
 const RETRY_TIME: Duration = Duration::from_secs(4);
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -103,7 +101,7 @@ async fn submit(caller: &Caller, mut run: Vec<&mut Submission>, deadline: Instan
             run.iter().map(|it| it.raw.get().len()).sum::<usize>() <= SHORT_BROADCAST_DIGITS;
         let lane = if is_short { Lane::ShortBroadcast } else { Lane::LongBroadcast };
         let turn = caller.client.enter(lane).await;
-        let calls = Vec::from_iter(run.iter().map(|it| (it.method, (&it.raw, NO_FEE_CAP))));
+        let calls = Vec::from_iter(run.iter().map(|it| (it.method, [&it.raw])));
         let results = match caller.server.node.batch(calls).await {
             Ok(replies) => replies.into_iter().map(Reply::parse).collect(),
             Err(error) => vec![Err(error); run.len()],
@@ -232,7 +230,8 @@ impl Submission {
         if let Some(txid) = self.tx.as_ref().map(|tx| tx.txid().to_string())
             && let Some(own) = members.values().find(|member| member.txid == txid)
         {
-            let code = if package_msg == MISSING_INPUTS { Code::Verify } else { Code::Rejected };
+            let code =
+                if UNVERIFIED.contains(&&*package_msg) { Code::Verify } else { Code::Rejected };
             return match &own.error {
                 Some(message) => Err(code.because(message).with_data(&refusal)),
                 None if own.fees.is_none() => {

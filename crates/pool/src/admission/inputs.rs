@@ -181,13 +181,17 @@ impl Resolver<'_> {
 }
 
 impl Resolved<'_> {
-    pub fn check_max_feerate(&self, max: FeeRate) -> Result<(), Refusal> {
-        let Some(new) = self.newcomers.iter().find(|new| new.feerate().cmp_rate(max).is_gt())
-        else {
-            return Ok(());
-        };
-        let detail = format!("it pays {} sat for {} vbytes", new.fee_sat, new.tx.vsize());
-        Err(Refusal::of(new.tx, Reason::MaxFeeExceeded, detail))
+    /// Takes `sat` off the highest fees. Each keeps a quarter, so that none fails for having nothing left.
+    pub fn withhold(&mut self, mut sat: u64) {
+        if sat > 0 {
+            let mut fees_sat =
+                Vec::from_iter(self.newcomers.iter_mut().map(|new| &mut new.fee_sat));
+            fees_sat.sort_unstable();
+            for fee_sat in fees_sat.into_iter().rev() {
+                let taken_sat = sat.min(*fee_sat / 4 * 3);
+                (*fee_sat, sat) = (*fee_sat - taken_sat, sat - taken_sat);
+            }
+        }
     }
 
     /// The newcomer at this position in the package, if it can pay more. Only a child can pay for ephemeral dust.

@@ -18,7 +18,6 @@ mod vetting;
 mod work;
 
 use ferro_chain::{ChainView, Tx};
-use ferro_linearize::FeeRate;
 use smallvec::SmallVec;
 
 pub use accepted::{Accepted, Replacement};
@@ -47,8 +46,8 @@ const PARTIAL_SWAP_OPS: u64 = 1_000;
 pub struct Options {
     /// The time of arrival, which is only recorded.
     pub unix_s: u64,
-    /// Refuse a new transaction that by itself pays more than this.
-    pub max_feerate: Option<FeeRate>,
+    /// Judge it as if it paid this much less. That makes sense only in a dry run.
+    pub withheld_sat: u64,
     /// Work out [`Refusal::shortfall_sat`] for a local sender. Since that says that only fee is
     /// lacking, signatures are then checked before fees. Otherwise they are checked last.
     pub quote: bool,
@@ -232,7 +231,8 @@ impl Pool {
         options: Options,
         outlook: Outlook,
     ) -> Result<Plan<'a>, Refusal> {
-        let resolved = self.resolver(chain, outlook).resolve(package, options.swaps_unpaid)?;
+        let mut resolved = self.resolver(chain, outlook).resolve(package, options.swaps_unpaid)?;
+        resolved.withhold(options.withheld_sat);
         let needs_drain = outlook.horizon.is_some();
         if resolved.newcomers.is_empty() {
             let proposal = self.propose_unpaid(&resolved)?;
@@ -260,9 +260,6 @@ impl Pool {
             return self.plan(package, chain, options, self.drained());
         }
 
-        if let Some(max) = options.max_feerate {
-            resolved.check_max_feerate(max)?;
-        }
         let (only_child, quote_ops) =
             (package.only_childless(options.own_txs), options.quote_ops());
         let payer = only_child.filter(|_| quote_ops > 0).and_then(|at| resolved.payer(at));

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Wait for related calls | [`anteroom`] and [`mod@line`] |
 //! | Add remembered parents, and verify signatures | [`pairing`], [`refused`], and here |
-//! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`witnesses`], [`strangers`], [`quota`] |
+//! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`fee_cap`], [`witnesses`], [`strangers`], [`quota`] |
 //! | Find what it repeats and ends | [`horizon`], [`survey`], [`relations`] |
 //! | Make the [`effects`] durable | [`direct`] and [`grounds`] on a lone node, and [`member`] in a group |
 //! | Let them change the records | [`mod@apply`] |
@@ -16,6 +16,7 @@ mod apply;
 mod direct;
 mod draft;
 mod effects;
+mod fee_cap;
 pub(super) mod firing;
 mod grounds;
 mod horizon;

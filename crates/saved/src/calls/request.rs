@@ -52,13 +52,22 @@ pub enum Request {
     Import(Box<Import>),
 }
 
+/// What a caller allows a package to pay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FeeCap {
+    /// Anything but a fee that must be a mistake.
+    Default,
+    /// So much for each new transaction by itself, as in Bitcoin Core.
+    EachTx(FeeRate),
+}
+
 /// A package that is only to be judged.
 #[derive(Clone, Debug)]
 pub struct Test {
     /// Its transactions, in any order.
     pub txs: Vec<Tx>,
-    /// Refuse it if a new transaction by itself pays more than this.
-    pub max_feerate: Option<FeeRate>,
+    /// The most that it may pay.
+    pub max_feerate: Option<FeeCap>,
     /// Whose refused parents it may be paired with.
     pub submitter: Submitter,
 }
@@ -68,8 +77,8 @@ pub struct Test {
 pub struct Submission {
     /// Its transactions, in any order.
     pub txs: Vec<Tx>,
-    /// Refuse it if a new transaction by itself pays more than this.
-    pub max_feerate: Option<FeeRate>,
+    /// The most that it may pay.
+    pub max_feerate: Option<FeeCap>,
     /// Whether it also goes straight to the builders, who then see where it came from.
     pub by_courier: bool,
 }

@@ -6,6 +6,7 @@
 
 use ferro_pool::{BidAccepted, Refusal};
 
+use super::fee_cap;
 use crate::StorageError;
 use crate::context::{ClientPackage, Context};
 use crate::outside::roomy::Trial;
@@ -21,6 +22,24 @@ pub(super) struct Passed {
 
 /// Judges a client's package, with a quote that satisfies both pools, and changes nothing.
 pub(super) fn test(
+    package: &ClientPackage,
+    reconciler: &Reconciler,
+    cx: &mut Context<'_>,
+) -> Result<Result<Passed, Refusal>, StorageError> {
+    let passed = match test_uncapped(package, reconciler, cx)? {
+        Ok(passed) => passed,
+        Err(refusal) => return Ok(Err(fee_cap::explain(refusal, package, cx))),
+    };
+    let objection = fee_cap::objection(
+        package,
+        (&passed.verdict.accepted, passed.gain_sat),
+        cx,
+        |package, cx| Ok(test_uncapped(package, reconciler, cx)?.is_ok()),
+    );
+    Ok(objection?.map_or(Ok(passed), Err))
+}
+
+fn test_uncapped(
     package: &ClientPackage,
     reconciler: &Reconciler,
     cx: &mut Context<'_>,
@@ -41,22 +60,29 @@ pub(super) fn test(
         let shortfall_sat = with_trial(package, reconciler, |trial| trial.quote(*own_sat, cx))?;
         return Ok(Err(Refusal { shortfall_sat, ..refusal.clone() }));
     }
-    Ok(match with_trial(package, reconciler, |trial| trial.verdict(cx))? {
-        None => own,
-        Some(Ok(verdict)) => {
-            // What the builders hold has no quote.
-            let quote = |own: &Refusal| own.shortfall_sat.filter(|_| verdict.accepted.has_added());
-            own.map(|own| Passed { gain_sat: verdict.accepted.fee_gain_sat(), ..own })
-                .map_err(|own| Refusal { shortfall_sat: quote(&own), ..own })
-        }
-        Some(Err(refusal)) if own.as_ref().is_err_and(|own| asks_the_same(own, &refusal)) => own,
-        Some(Err(refusal)) => {
-            let own_sat = own.err().map_or(Some(0), |own| own.shortfall_sat);
-            let shortfall_sat =
-                refusal.shortfall_sat.zip(own_sat).map(|(other, own)| other.max(own));
-            Err(Refusal { shortfall_sat, ..refusal })
-        }
-    })
+    Ok(
+        match with_trial(package, reconciler, |trial| {
+            trial.verdict_withholding(package.withheld_sat, cx)
+        })? {
+            None => own,
+            Some(Ok(verdict)) => {
+                // What the builders hold has no quote.
+                let quote =
+                    |own: &Refusal| own.shortfall_sat.filter(|_| verdict.accepted.has_added());
+                own.map(|own| Passed { gain_sat: verdict.accepted.fee_gain_sat(), ..own })
+                    .map_err(|own| Refusal { shortfall_sat: quote(&own), ..own })
+            }
+            Some(Err(refusal)) if own.as_ref().is_err_and(|own| asks_the_same(own, &refusal)) => {
+                own
+            }
+            Some(Err(refusal)) => {
+                let own_sat = own.err().map_or(Some(0), |own| own.shortfall_sat);
+                let shortfall_sat =
+                    refusal.shortfall_sat.zip(own_sat).map(|(other, own)| other.max(own));
+                Err(Refusal { shortfall_sat, ..refusal })
+            }
+        },
+    )
 }
 
 /// The same, and admits it if this pool has room. Rivals may have come since its test, during its write. If they
@@ -76,7 +102,7 @@ pub(super) fn refusal(
     cx: &mut Context<'_>,
 ) -> Option<Refusal> {
     with_trial(package, reconciler, |trial| trial.may_replace(cx)).then_some(())?;
-    test(package, reconciler, cx).ok()?.err()
+    test_uncapped(package, reconciler, cx).ok()?.err()
 }
 
 /// Whether any rung of a ladder may have such rivals.

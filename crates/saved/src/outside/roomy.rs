@@ -41,7 +41,16 @@ impl Trial<'_> {
         &self,
         cx: &mut Context<'_>,
     ) -> Result<Option<Result<BidAccepted, Refusal>>, StorageError> {
-        if self.may_replace(cx) { self.replay(cx) } else { Ok(None) }
+        self.verdict_withholding(0, cx)
+    }
+
+    /// The same, if it paid so much less.
+    pub(crate) fn verdict_withholding(
+        &self,
+        withheld_sat: u64,
+        cx: &mut Context<'_>,
+    ) -> Result<Option<Result<BidAccepted, Refusal>>, StorageError> {
+        if self.may_replace(cx) { self.replay(withheld_sat, cx) } else { Ok(None) }
     }
 
     /// The quote for a package that meets no rival, and that the node's own pool finds `shortfall_sat` short. If the
@@ -58,7 +67,7 @@ impl Trial<'_> {
         if !childless(self.txs).into_iter().all(is_saved_outside) {
             return Ok(Some(shortfall_sat));
         }
-        Ok(match self.replay(cx)? {
+        Ok(match self.replay(0, cx)? {
             None => Some(shortfall_sat),
             Some(Ok(verdict)) => verdict.accepted.has_added().then_some(shortfall_sat),
             Some(Err(refusal)) => refusal.shortfall_sat.map(|other| other.max(shortfall_sat)),
@@ -67,6 +76,7 @@ impl Trial<'_> {
 
     fn replay(
         &self,
+        withheld_sat: u64,
         cx: &mut Context<'_>,
     ) -> Result<Option<Result<BidAccepted, Refusal>>, StorageError> {
         let [clusters, families] = self.surroundings(cx)?;
@@ -87,7 +97,8 @@ impl Trial<'_> {
         }
         let txs = Vec::from_iter(self.txs.iter().map(|tx| pool.twin_of(tx).unwrap_or(tx).clone()));
         let bid = Bid { txs: &txs, ancestors: self.ancestors, going_price: None };
-        let verdict = pool.test_bid(bid, cx.chain, Options { quote: true, ..options });
+        let verdict =
+            pool.test_bid(bid, cx.chain, Options { quote: true, withheld_sat, ..options });
         let is_outbid =
             |it: &Refusal| matches!(it.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
         Ok(Some(verdict).filter(|verdict| verdict.as_ref().err().is_none_or(is_outbid)))

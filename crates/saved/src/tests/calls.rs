@@ -1,5 +1,6 @@
 //! What is checked of a call before it is saved, and the order of a batch.
 
+mod fee_cap;
 mod kept_out;
 
 use ferro_pool::{MemberOutcome, Reason};

@@ -3,7 +3,7 @@
 use ferro_chain::{ChainView, Script, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_node::{
-    BlockCall, Call, CallId, Input, LadderSubmission, PackageState, PackageStatus, Reply,
+    BlockCall, Call, CallId, FeeCap, Input, LadderSubmission, PackageState, PackageStatus, Reply,
     SavedReply, Submission,
 };
 use ferro_pool::MemberOutcome;
@@ -19,7 +19,10 @@ impl World {
         let kind = choices.below(16);
         let txs = self.wallet.package(choices);
         let txids: Vec<Txid> = txs.iter().map(Tx::txid).collect();
-        let max_feerate = (kind % 8 == 7).then(|| FeeRate::new(choices.byte().into(), 1));
+        let max_feerate = (kind % 8 == 7).then(|| match choices.byte() {
+            0 => FeeCap::Default,
+            sat => FeeCap::EachTx(FeeRate::new(sat.into(), 1)),
+        });
         let call = match (kind, txids.last()) {
             (..9, _) => Call::Submit(Submission { txs, max_feerate, by_courier: kind != 8 }),
             (9..12, _) => {

@@ -1,7 +1,7 @@
 //! Handing packages to the node.
 
 use ferro_chain::{Output, ScriptKind, Tx};
-use ferro_node::{Call, LadderSubmission, LadderVerdict, Reply, SavedReply, Submission};
+use ferro_node::{Call, FeeCap, LadderSubmission, LadderVerdict, Reply, SavedReply, Submission};
 use ferro_pool::{Accepted, FeeRate, MemberOutcome, Reason, Refusal};
 use serde_json::value::RawValue;
 
@@ -13,13 +13,11 @@ use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
 use crate::rpc::turns::Errand;
 
-const DEFAULT_MAX_FEERATE: Coins = Coins(10_000_000);
-
 const MAXFEERATE: Param = Param::optional(
     "maxfeerate",
     Kind::Amount,
-    "0.10",
-    "the highest feerate that any one transaction may pay; 0 turns this fee cap off",
+    "the node's fee cap",
+    "in place of that, the highest feerate that any one transaction may pay; 0 allows any",
 );
 pub(super) const RUNG_IS_GOAL: Param = Param::optional(
     "rung_is_goal",
@@ -208,24 +206,26 @@ pub(super) fn check_burns<'a>(
     )))
 }
 
-fn fee_cap(args: &Args) -> Result<Option<FeeRate>, RpcError> {
-    let FeeCap(cap) = args.optional("maxfeerate")?.unwrap_or(FeeCap(DEFAULT_MAX_FEERATE));
+fn fee_cap(args: &Args) -> Result<Option<FeeCap>, RpcError> {
+    let Some(MaxFeerate(Some(cap))) = args.optional("maxfeerate")? else {
+        return Ok(Some(FeeCap::Default));
+    };
     if cap > Coins::ONE {
         let message = "maxfeerate is in coins for 1,000 vbytes, and more than 1 must be a mistake";
         return Err(Code::InvalidParameter.because(message));
     }
-    Ok((cap.0 > 0).then(|| FeeRate::new(cap.0 as i64, 1_000)))
+    Ok((cap.0 > 0).then(|| FeeCap::EachTx(FeeRate::new(cap.0 as i64, 1_000))))
 }
 
 /// An amount, or the older `allowhighfees`, which python-bitcoinlib still sends.
-struct FeeCap(Coins);
+struct MaxFeerate(Option<Coins>);
 
-impl FromArg for FeeCap {
+impl FromArg for MaxFeerate {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
         match json.get() {
-            "true" => Ok(Self(Coins(0))),
-            "false" => Ok(Self(DEFAULT_MAX_FEERATE)),
-            _ => Coins::from_arg(json).map(Self),
+            "true" => Ok(Self(Some(Coins(0)))),
+            "false" => Ok(Self(None)),
+            _ => Coins::from_arg(json).map(Some).map(Self),
         }
     }
 }

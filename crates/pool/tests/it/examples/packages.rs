@@ -1,7 +1,7 @@
 //! Packages, single transactions, the minimum feerate and version 3 (rules 1 to 3).
 
 use ferro_chain::Script;
-use ferro_pool::{FeeRate, MemberOutcome};
+use ferro_pool::MemberOutcome;
 
 use super::*;
 
@@ -139,13 +139,14 @@ fn a_bad_signature_gets_no_quote_and_is_never_accepted() {
 }
 
 #[test]
-fn the_submitter_can_cap_the_feerate() {
+fn a_dry_run_can_withhold_some_of_the_fee() {
     let mut rig = Rig::new();
-    let tx = [pay([coin(0)], 1_100)];
-    let capped = |fee| Options { max_feerate: Some(FeeRate::new(fee, tx[0].vsize())), ..QUOTED };
-    let refusal = rig.pool.submit(&tx, &rig.chain, capped(1_099)).unwrap_err();
-    assert_eq!(refusal.reason, Reason::MaxFeeExceeded);
-    rig.pool.submit(&tx, &rig.chain, capped(1_100)).unwrap();
+    let tx = [pay([coin(0)], 300)];
+    let spare_sat = 300 - u64::from(tx[0].vsize());
+    let mut test =
+        |withheld_sat| rig.pool.test(&tx, &rig.chain, Options { withheld_sat, ..QUOTED });
+    assert!(test(spare_sat).is_ok());
+    assert_eq!(test(spare_sat + 1).unwrap_err().reason, Reason::MinRelayFee);
 }
 
 #[test]

@@ -18,7 +18,7 @@ const QUOTED: Options = Options {
     is_saved: false,
     own_txs: None,
     unix_s: 0,
-    max_feerate: None,
+    withheld_sat: 0,
     quote: true,
     skip_signatures: false,
     sender: ferro_pool::Sender::Local,
