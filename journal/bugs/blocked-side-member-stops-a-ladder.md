@@ -4,8 +4,8 @@
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the independent test of f7429a71 against its promises
-- **Cases:** `a_pinned_side_member_does_not_stop_a_ladders_climb`, `a_locked_side_member_does_not_stop_a_ladders_climb`
-- **Tests:** `a_side_member_that_no_rung_can_free_stops_neither_the_call_nor_a_climb`
+- **Cases:** `a_pinned_side_member_does_not_stop_a_ladders_climb`, `a_locked_side_member_does_not_stop_a_ladders_climb`, `a_pinned_side_member_hides_no_rival_that_only_the_builder_has`
+- **Tests:** `a_side_member_that_no_rung_can_free_stops_neither_the_call_nor_a_climb`, `a_blocked_side_member_does_not_hide_the_price_of_the_rungs_own_rival`
 
 ## How it showed
 
@@ -19,6 +19,8 @@ A refusal of any member made every rung unacceptable. That passed for a replaced
 
 If the whole package is refused, a rung is [tried with its ancestors alone](../one-rule-for-ladders.md). A call succeeds too while only side members lack fee, unless one of them bumps a saved record.
 
+That left the bug where only a builder has the rivals, since its one price was for the whole package. A builder already tries such a package piece by piece. It now answers with the refusal of the rung's piece, if that asks for less.
+
 ## Cost
 
-Each rung of such a ladder takes two dry runs.
+Each rung of such a ladder takes two dry runs. If a rung could outbid both rivals, it may take two climbs to.

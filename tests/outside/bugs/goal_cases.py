@@ -189,5 +189,30 @@ def a_pinned_side_member_does_not_stop_a_ladders_climb():
     promise(answer_to_a_rival(True), "12 s after a rival of 2000 sat the builder has no rung, although it would take the one of 4000")
 
 
+def answer_to_a_hidden_rival(is_side_pinned):
+    """The same, while a full relay keeps the rivals from the wallet's node."""
+    with Net(1, 2) as nodes:
+        builder, relay, wallet = nodes
+        builder.start(), relay.start(addnode=[builder], settings="[pool]\nmax_vbytes = 20000\n"), wallet.start(addnode=[relay])
+        [it.reaches(0) for it in nodes]
+        for n in range(10, 49):
+            builder.accept(last := Tx([coin(n)], 2_000_000 + 2_000 * n, pad=890))
+        wait(lambda: relay.holds(last), "the relay to fill")
+        parent = Tx([coin(0)], 500, outputs=2, anchor=True)
+        rungs = [Tx([parent.anchor, coin(1)], 1_000 << n) for n in range(6)]
+        leave_ladder(wallet, [parent, Tx([parent.out(0)], 3_000)], rungs, 100)
+        wait(lambda: builder.holds(rungs[0]), "the first rung")
+        for rival in [Tx([parent.out(0)], 500_000, pad=5_000)] * is_side_pinned + [Tx([parent.anchor, coin(2)], 2_000)]:
+            builder.accept(rival)
+        happens(lambda: fee_at(builder, rungs), 12)
+        return fee_at(builder, rungs)
+
+
+@case
+def a_pinned_side_member_hides_no_rival_that_only_the_builder_has():
+    need((got := answer_to_a_hidden_rival(False)) == 4_000, f"control: {got}")
+    promise((fee := answer_to_a_hidden_rival(True)) == got, f"the builder has {fee}, and would take the rung of {got}")
+
+
 if __name__ == "__main__":
     run_cases()

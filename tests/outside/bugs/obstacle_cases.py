@@ -173,7 +173,7 @@ def climb_for_a_side_member(is_parent_confirmed, is_rival_first):
         if is_rival_first:
             submit()
         time.sleep(4)
-        cheapest = next(k for k, reply in enumerate(replies) if reply["result"][-1].get("allowed"))
+        cheapest = next(k for k, reply in enumerate(replies) if all(it.get("allowed") for it in reply["result"]))
         return cheapest, max((k for k, it in enumerate(rungs) if builder.holds(it)), default=-1), not builder.holds(rival)
 
 

@@ -222,7 +222,8 @@ impl Offer {
             }
             Outcome::Refused { mut refusal, .. } | Outcome::Invalid(mut refusal) => {
                 if let Some((tx, pieces)) = self.piece.as_ref().zip(self.pieces.last_mut()) {
-                    return pieces.note_refusal(tx, &refusal);
+                    pieces.note_refusal(tx, &refusal);
+                    return self.advise_alone(&verdict.txs, refusal);
                 }
                 self.advise(&verdict.txs, &mut refusal);
                 // What is joined only by confirmed members need not wait for the rest, and gets its own answer.
@@ -259,6 +260,22 @@ impl Offer {
             }
         } else {
             refusal.advice.bump_sat = Some(self.bump_sat.unwrap_or(0));
+        }
+    }
+
+    /// Nor must the price or the lock of a member that the rung does without. So its refusal with only its ancestors
+    /// becomes the answer, if that asks for less.
+    fn advise_alone(&mut self, piece: &[Tx], mut refusal: Refusal) {
+        let is_less = |sat: &u64| self.bump_sat.is_none_or(|whole_sat| *sat < whole_sat);
+        if self.childless.len() > 1
+            && self.has_last_child(piece)
+            && matches!(self.answer, Answer::Refused(_))
+            && let Some(sat) = refusal.bump_sat().filter(is_less)
+        {
+            (refusal.shortfall_sat, refusal.advice.bump_sat) = (None, Some(sat));
+            (self.bump_sat, self.answer) = (Some(sat), Answer::refused(&refusal));
+            self.blockers.splice(..0, refusal.conflicts.into_iter().take(MAX_TXIDS));
+            self.blockers.truncate(2 * MAX_TXIDS);
         }
     }
 

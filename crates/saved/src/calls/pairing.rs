@@ -13,6 +13,7 @@ use ferro_wire::Moment;
 
 use super::refused::Refused;
 use super::request::{LadderVerdict, Request};
+use crate::ladder::goal::Goal;
 use crate::record::Submitter;
 use crate::{CallId, Reply};
 
@@ -85,6 +86,9 @@ impl Pairing {
                     shared.retain(|tx| own.contains(tx));
                 }
                 ancestors.retain(|tx| !shared.contains(tx));
+                // A parent that came in another call is no goal.
+                ladder.rung_is_goal |= !shared.is_empty()
+                    && Goal::of(&ladder.parents, &ladder.children, false, chain) == Goal::Rung;
                 let added = put_in_front(shared, &mut ladder.parents);
                 rungs.clone_from(&ladder.children);
                 (added, ladder.parents.clone())

@@ -2,7 +2,7 @@
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_node::{Call, LadderSubmission};
+use ferro_node::{Arming, Call, LadderSubmission};
 
 use super::FAR_DEADLINE;
 use super::world::{BLOCK_VBYTES, World};
@@ -60,6 +60,24 @@ fn a_rival_of_a_side_member_is_outbid_by_the_cheapest_rung_that_can_or_not_at_al
             (Some(rung), rung > 0),
             "{has_courier} {is_confirmed}"
         );
+    }
+}
+
+#[test]
+fn a_blocked_side_member_does_not_hide_the_price_of_the_rungs_own_rival() {
+    for is_locked in [false, true] {
+        let mut world = world(true, 64);
+        let (parent, rungs) = (world.parent.clone(), world.rungs.clone());
+        let side = TxBuilder::new([Utxo::of(&parent, 1)]).fee_sat(7_000);
+        let side = if is_locked { side.sequence(144) } else { side }.build();
+        let (txs, ladder) = (vec![parent.clone(), side], Some((rungs, FAR_DEADLINE)));
+        let arming = Arming { txs, ladder, rung_is_goal: false, funding: None };
+        world.rig.call(world.wallet, Call::Arm(arming));
+        world.run_s(10);
+        let rivals =
+            [(1, 90_000), (0, 2_500)].map(|(vout, sat)| vec![pay(Utxo::of(&parent, vout), sat)]);
+        world.pool_only_at(&[0, 1], &rivals[usize::from(is_locked)..]);
+        assert_eq!(world.rung_at(0), Some(2), "{is_locked}");
     }
 }
 

@@ -57,6 +57,14 @@ fn only_anchors_of_unconfirmed_parents_in_the_call_make_those_the_goal() {
 }
 
 #[test]
+fn a_parent_that_an_earlier_call_has_left_is_no_goal() {
+    let ((commitment, rungs), mut rig) = (channel(0), relay());
+    rig.submit(&[&commitment]).unwrap_err();
+    rig.save_ladder(&[], &rungs, FAR);
+    assert_eq!(rig.goal(), "rung");
+}
+
+#[test]
 fn nothing_raises_a_ladder_while_its_commitment_is_confirmed() {
     for mut rig in [Rig::new(Limits::default()), relay(), Rig::leader()] {
         let (commitment, rungs) = channel(300);
