@@ -137,7 +137,10 @@ impl Witness {
     ) -> Option<()> {
         let height: u32 = self.nodes[node].client.call("getblockcount", ()).await.ok()?;
         let deadline = height + blocks_left;
-        let params = json!([hex(std::slice::from_ref(parent)), hex(rungs), deadline]);
+        // The checks go by the rung, even if a block has only the parent.
+        let (max_burn, rung_is_goal) = (0, true);
+        let parents = hex(std::slice::from_ref(parent));
+        let params = json!([parents, hex(rungs), deadline, max_burn, rung_is_goal]);
         let ids = rungs.iter().map(|rung| self.note_sent(&[parent.clone(), rung.clone()]));
         let ids: Vec<_> = ids.collect();
         let reply = self.reply_to(node, "submitladder", params).await;
