@@ -8,7 +8,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
 - One ladder of 2,367 was a rung above a checker's bound. In 3 sequences of 97, a lone node and a gateway showed different rungs after a second arming.
-- Seeds 20030 and 20151 of `twins_offer_the_same` fail. In each, a fired record's ancestor is bumped, and only one twin withholds what descends from it. In the first, the other was just restored to an empty disk.
 - The storm `droppers` lost three payments at 1,000 nodes with no courier. Its graph left 22 relays with no honest path. It was not compared with 5c6418f6. A later run had 20 such relays, and was stopped after 25 minutes of CPU.
 - By courier, the hostile benchmark's worst p99 is now that of the reorganization, and 0.55 to 0.94 s against 0.34 to 0.43. By reading, the likeliest cause is 5ab4f944, which moved the benchmark's own polls into the class of work that also connects blocks. The report's time for the last poll would show that.
 - In `ferro throughput --rate 90000 --seconds 8 --seed 951`, on cores that passed a quarter of that, two of 720,727 transactions never reached a sink. The node had accepted them. Sinks do no pool sync, which may be why.
@@ -18,12 +17,10 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Read only
 
-- A first submission while a heavy twin is confirmed saves the heavy witness.
 - During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
 
 ## Found since 063c7cb4
 
-- Seeds 20030 and 20151 of `twins_offer_the_same` fail, and so does 22854 of `a_tower_keeps_its_promises`.
 - A record of 5c6418f6 whose signature script ends in a small number opens whole, and is never offered.
 - A member of 063c7cb4, which was no release, stops at the first repeat that a later leader logs.
 - With `group/` deleted at every member, no leader comes, and `resumegroup` is refused. 5c6418f6 does the same.

@@ -125,7 +125,7 @@ impl Record {
         }
     }
 
-    /// Makes it a repeat of `earlier`, which is still wanted.
+    /// Makes it a repeat of `earlier`.
     pub(super) fn repeat(&mut self, (entry, earlier): (&Entry, &Self), catalog: &Catalog) {
         self.repeats_since = earlier.first_called_at();
         self.first_index = earlier.first_call_index(entry, catalog);

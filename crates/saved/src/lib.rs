@@ -14,7 +14,7 @@
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `fork` | Which calls came after a backup. |
 //! | `shared` | The large undone ancestors, once for all records. |
-//! | `records`, `siblings` | Those, in step; and who pays for a parent that is kept out. |
+//! | `records`, `repeats`, `siblings` | Those, in step; which calls repeat them; and who pays for a parent that is kept out. |
 //! | `bulky`, `work_queue`, `scanner`, `rechecker` | Who is due to be reconciled: by blockers, by blocks, and in turn. |
 //! | `ladder` | Where each ladder stands, and which rung it should show. |
 //! | `startup_index` | Who can wait, after a start. |
@@ -68,6 +68,7 @@ mod reconciler;
 mod record;
 mod records;
 mod remainder;
+mod repeats;
 mod resending;
 mod restraint;
 mod retirement;

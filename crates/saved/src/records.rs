@@ -163,9 +163,12 @@ impl Records {
         is_wanted: impl Fn(&Entry) -> bool,
     ) -> impl Iterator<Item = Result<(RecordSlot, Arc<Record>), StorageError>> {
         let found = self.catalog.find(Subject::Tx(txid)).filter(|(_, entry)| is_wanted(entry));
-        // A remainder has the timestamp of its record, and comes after that.
-        let rank =
-            |entry: &Entry| (entry.submitter, entry.timestamp, !entry.is_remainder, entry.serial);
+        // A remainder has the timestamp of its record. It comes after that, unless it is the ladder that goes on.
+        let rank = |entry: &Entry| {
+            let goes_on =
+                entry.is_remainder && entry.kind == RecordKind::Ladder && !entry.is_conflicted();
+            (entry.submitter, entry.timestamp, goes_on, !entry.is_remainder, entry.serial)
+        };
         let mut found: Vec<_> = found.map(|(slot, entry)| (rank(entry), slot)).collect();
         found.sort_unstable();
         found.dedup();

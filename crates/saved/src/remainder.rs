@@ -10,7 +10,7 @@ use ferro_linearize::FeeRate;
 use ferro_relay::connected_parts;
 
 use super::ancestors::{missing_from, parents};
-use super::chain_status::Outlook;
+use super::chain_status::{Outlook, RungOutlook};
 use super::record::{Record, Rung, Terms};
 use super::supersede::Spends;
 use crate::StorageError;
@@ -45,26 +45,17 @@ impl Survivors {
         is_left: impl Fn(Txid) -> Result<bool, StorageError>,
     ) -> Result<Self, StorageError> {
         // Every rung has all the members.
-        let rung = &outlook.rungs[0];
-        let mut valid = Vec::from_iter(rung.unconfirmed.iter().chain(&rung.withheld));
-        let lost_coins = BTreeSet::from_iter(&rung.lost_coins);
-        let mut lost = BTreeSet::new();
-        loop {
-            let is_lost = |tx: &mut &Tx| {
-                tx.outpoints().any(|coin| lost_coins.contains(&coin))
-                    || parents(tx).any(|parent| lost.contains(&parent))
-            };
-            let newly_lost = Vec::from_iter(valid.extract_if(.., is_lost).map(Tx::txid));
-            if newly_lost.is_empty() {
-                break;
-            }
-            lost.extend(newly_lost);
-        }
-        let mut members = Vec::new();
-        for tx in record.members.iter().filter(|tx| !lost.is_empty() && valid.contains(tx)) {
+        let (valid, mut members, mut rungs) =
+            (still_valid(&outlook.rungs[0]), Vec::new(), Vec::new());
+        for tx in record.members.iter().filter(|tx| valid.contains(tx)) {
             members.extend(is_left(tx.txid())?.then(|| tx.clone()));
         }
-        Ok(Self { members, rungs: Vec::new(), beaten: record.beaten.iter().copied().collect() })
+        for (rung, outlook) in record.rungs().iter().zip(&outlook.rungs) {
+            if still_valid(outlook).contains(&&rung.child) && is_left(rung.child.txid())? {
+                rungs.push(rung.clone());
+            }
+        }
+        Ok(Self { members, rungs, beaten: record.beaten.iter().copied().collect() })
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -98,6 +89,23 @@ impl Survivors {
             part
         };
         parts.into_iter().map(remainder).collect()
+    }
+}
+
+/// The unconfirmed transactions of a rung that descend from none that has lost a coin. Empty unless some have.
+fn still_valid(rung: &RungOutlook) -> Vec<&Tx> {
+    let mut valid = Vec::from_iter(rung.unconfirmed.iter().chain(&rung.withheld));
+    let (lost_coins, mut lost) = (BTreeSet::from_iter(&rung.lost_coins), BTreeSet::new());
+    loop {
+        let is_lost = |tx: &mut &Tx| {
+            tx.outpoints().any(|coin| lost_coins.contains(&coin))
+                || parents(tx).any(|parent| lost.contains(&parent))
+        };
+        let newly_lost = Vec::from_iter(valid.extract_if(.., is_lost).map(Tx::txid));
+        if newly_lost.is_empty() {
+            return if lost.is_empty() { Vec::new() } else { valid };
+        }
+        lost.extend(newly_lost);
     }
 }
 

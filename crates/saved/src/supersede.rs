@@ -92,7 +92,7 @@ pub(super) fn margin_sat(
     (earlier, rung): (&Record, usize),
     value_sat: impl Fn(&OutPoint) -> Option<u64>,
 ) -> Option<i128> {
-    if !was_judged_after(later, earlier)
+    if !may_be_meant_for(later, earlier)
         || later.submitter != earlier.submitter
         || !later.may_follow(earlier)
     {
@@ -127,11 +127,13 @@ pub(super) fn margin_sat(
     Some(fee_sat(&new, &coins, &old_coins)? - fee_sat(&old, &old_coins, &coins)?)
 }
 
-/// Whether a pool may have judged `later` while `earlier` was saved. An arming that repeats a submission raises
-/// its stamp, but ends nothing that came in between.
-fn was_judged_after(later: &Record, earlier: &Record) -> bool {
+/// Whether `later` may have been meant for `earlier`. A repeat is no new wish: it has a higher stamp, but ends only
+/// what its first call could have ended. A call that was held up is stamped when it arrives, so if the stamps are in
+/// the wrong order, they say nothing.
+fn may_be_meant_for(later: &Record, earlier: &Record) -> bool {
+    let is_first_call = later.first_called_at() == later.timestamp;
     later.is_of_a_call()
-        && (later.fuse.is_none()
+        && (later.fuse.is_none() && (is_first_call || later.timestamp < earlier.timestamp)
             || earlier.timestamp < later.first_called_at()
             || earlier.fuse.iter().any(|fuse| later.may_end_armed(earlier, &fuse.awaited)))
 }

@@ -15,7 +15,7 @@ use super::catalog::{Catalog, Entry, RecordSlot};
 use super::context::Context;
 use super::disk::format::RecordState;
 use super::reconciler::{Judged, Reconciler};
-use super::record::{Record, RecordKind};
+use super::record::{Record, RecordKind, Rung};
 use super::records::Records;
 use super::remainder::Survivors;
 use crate::StorageError;
@@ -53,7 +53,8 @@ impl Reconciler {
     ) -> Result<(), StorageError> {
         let Entry { id, serial, .. } = self.records.catalog[slot];
         let is_imported = !self.records.catalog.is_made_here(&self.records.catalog[slot]);
-        for mut body in self.records.read(slot)?.split(survivors, cx.chain) {
+        let (whole, whole_state) = (self.records.read(slot)?, self.record_state(slot, cx.chain));
+        for mut body in whole.split(survivors, cx.chain) {
             (body.record.whole, body.record.is_imported) = (Some(id), is_imported);
             // In a group it is parked, and so goes to the leader.
             if serial.is_logged() {
@@ -67,9 +68,10 @@ impl Reconciler {
             let older = older.filter(|older| !catalog[*older].serial.is_logged());
             body.replaces.extend(older.map(|older| catalog[older].serial));
             let serial = self.records.take_serial();
-            let entry = self.records.put_later(serial, &body, RecordState::default());
+            let record_state = whole_state.of_part(&whole.record, &body.record);
+            let entry = self.records.put_later(serial, &body, record_state);
             let remainder = Arc::new(body.record);
-            let new = self.add(entry, &remainder, RecordState::default(), older);
+            let new = self.add(entry, &remainder, record_state, older);
             self.tell_of_saving(new, &remainder, cx);
             self.records.made_without_calls += 1;
         }
@@ -84,6 +86,12 @@ impl Reconciler {
         whole: &Record,
         is_ending: bool,
     ) -> Result<bool, StorageError> {
+        // No other call answers for a rung, since it need not have them all.
+        if whole.rungs().iter().any(|rung| rung.child.txid() == txid) {
+            let is_part = |entry: &Entry| entry.is_remainder && entry.timestamp == whole.timestamp;
+            let parts = self.records.named(txid, is_part).collect::<Result<Vec<_>, _>>()?;
+            return Ok(parts.iter().any(|(_, part)| part.is_remainder_of(whole)));
+        }
         let is_held = |by: &dyn Fn(&Entry) -> bool| {
             let may_have = |entry: &Entry| {
                 entry.timestamp >= whole.timestamp
@@ -110,6 +118,23 @@ impl Reconciler {
             return Ok(!is_ending);
         }
         Ok(!is_held(&|entry| !entry.is_superseded)? && is_held(&|entry| entry.is_superseded)?)
+    }
+}
+
+impl RecordState {
+    /// That of a `part` of the record that has this one. A ladder goes on from where it stood, or if that rung is
+    /// lost, from the next that it has.
+    pub(super) fn of_part(self, whole: &Record, part: &Record) -> Self {
+        let Some(top) = part.rungs().len().checked_sub(1) else { return Self::default() };
+        let is_kept =
+            |old: &&Rung| part.rungs().iter().any(|it| it.child.txid() == old.child.txid());
+        let new =
+            |old: u8| whole.rungs()[..old.into()].iter().filter(is_kept).count().min(top) as u8;
+        Self {
+            logged_rung: new(self.logged_rung),
+            progress: self.progress.renumbered(new),
+            ..Self::default()
+        }
     }
 }
 

@@ -237,7 +237,7 @@ impl Pool {
         self.coins_from(tx, relatives, |outpoint| chain.coin(outpoint))
     }
 
-    fn coins_from(
+    pub(super) fn coins_from(
         &self,
         tx: &Tx,
         relatives: &BTreeMap<Txid, &Tx>,

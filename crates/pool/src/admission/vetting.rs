@@ -50,9 +50,9 @@ impl Pool {
         Ok(())
     }
 
-    /// Verifies `tx` at once, however costly that is. It may spend from `relatives`.
+    /// Verifies `tx` at once, however costly that is. It may spend from `relatives`, and a block may have spent its coins.
     pub fn has_valid_witness(&self, tx: &Tx, relatives: &[Tx], chain: &dyn ChainView) -> bool {
-        self.coins_of(tx, &by_txid(relatives), chain).is_some_and(|coins| {
+        self.coins_from(tx, &by_txid(relatives), |coin| chain.output(coin)).is_some_and(|coins| {
             policy::check_anywhere(tx, &coins, &self.limits).is_ok()
                 && self.verify_afresh(tx, &coins).is_ok()
         })

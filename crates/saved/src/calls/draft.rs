@@ -14,7 +14,7 @@ use super::request::{AbandonError, LadderSubmission, LadderVerdict, Request, Sub
 use super::stop::Stop;
 use super::strangers;
 use super::unpooled::{self, Passed};
-use super::witnesses::keep_lighter;
+use super::witnesses::{good_witness, keep_best, keep_lighter};
 use crate::ancestors::{filled_up, find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::catalog::{RecordSlot, State};
 use crate::chain_status::{ChainStatus, Outlook, RungOutlook};
@@ -114,10 +114,6 @@ impl PendingRecord {
             draft.relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog))
         {
             let old = reconciler.records.read(old)?;
-            if let Some(slot) = draft.repeated(reconciler) {
-                let catalog = &reconciler.records.catalog;
-                draft.body.record.repeat((&catalog[slot], &old.record), catalog);
-            }
             keep_ancestors(&mut draft.body, &old);
             if keep_lighter(&mut draft.body.record, &old.record, cx) {
                 draft.body.record.priority = draft.body.record.priority.max(old.record.priority);
@@ -144,7 +140,8 @@ impl PendingRecord {
         }
         let mut is_verified = true;
         let members = client_package.txs.iter().zip(&accepted.members).map(|(tx, member)| {
-            good_witness(tx, member.standing == MemberOutcome::Confirmed, &mut is_verified, cx)
+            let is_confirmed = member.standing == MemberOutcome::Confirmed;
+            good_witness(tx, is_confirmed, origin.submitter, &mut is_verified, cx)
         });
         let members = members.collect();
         let terms = if by_courier { Terms::Package } else { Terms::Payment };
@@ -204,7 +201,7 @@ impl PendingRecord {
                 let (lost_after, is_remainder) = (0, false);
                 record =
                     Record { timestamp, seen, after, lost_after, ancestors, is_remainder, ..held };
-                (record.fuse, record.is_imported) = (None, false);
+                (record.fuse, record.whole, record.is_imported) = (None, None, false);
                 record.goal = record.goal.repeated(goal);
                 limits::shed_excess(&mut record);
                 if let Terms::Ladder { deadline_height, .. } = &mut record.terms {
@@ -344,7 +341,7 @@ pub(super) fn first_rung(
                 is_first_call: repeated.is_none_or(|(slot, old)| {
                     let entry = &reconciler.records.catalog[slot];
                     // A leader may have adopted this very call from a member that had parked it.
-                    entry.is_idle()
+                    !reconciler.records.is_repeatable(slot, &old)
                         || old.after == record.after
                             && reconciler.log_requests.awaits_first_call(entry)
                 }),
@@ -427,7 +424,8 @@ fn ladder_record(
 ) -> Record {
     let mut is_verified = true;
     let mut good = |tx: &Tx| {
-        good_witness(tx, cx.chain.confirmed_height(&tx.txid()).is_some(), &mut is_verified, cx)
+        let is_confirmed = cx.chain.confirmed_height(&tx.txid()).is_some();
+        good_witness(tx, is_confirmed, origin.submitter, &mut is_verified, cx)
     };
     let members = ladder.parents.iter().map(&mut good).collect();
     let rung = |child: &Tx| Rung { child: good(child), priority: Priority::default() };
@@ -446,6 +444,9 @@ fn mended(mut held: Record, repeat: &Record, cx: &Context<'_>) -> Record {
         held.take_witnesses(&proven);
         limits::shed_excess(&mut held);
     }
+    let confirmed =
+        repeat.submitted_txs().filter(|tx| cx.chain.confirmed_height(&tx.txid()).is_some());
+    keep_best(&mut held, &Vec::from_iter(confirmed.cloned()), cx);
     // Its rungs are not vetted, so they are only as good as the pool finds them.
     keep_lighter(&mut held, &Record { is_verified: false, ..repeat.clone() }, cx);
     held
@@ -483,18 +484,6 @@ fn rung_package(ladder: &LadderSubmission, rung: usize, ancestors: &[Tx]) -> Cli
     let txs = ladder.package(rung);
     let ancestors = joined_to(&txs, ancestors);
     ClientPackage { is_rung: true, ..ClientPackage::new(txs, ancestors, None) }
-}
-
-/// The version of a member to save. The pool skips one that is confirmed or pooled without looking at
-/// its witness, so the submitted one may be invalid.
-fn good_witness(tx: &Tx, is_confirmed: bool, is_verified: &mut bool, cx: &Context<'_>) -> Tx {
-    if is_confirmed {
-        let confirmed = cx.chain.confirmed_tx(&tx.txid(), 0);
-        *is_verified &= confirmed.is_some();
-        return confirmed.unwrap_or_else(|| tx.clone());
-    }
-    let twin = pooled_tx(cx.pool, &tx.txid());
-    twin.filter(|_| !cx.pool.has_heavier_twin(tx, cx.chain)).unwrap_or_else(|| tx.clone())
 }
 
 fn has_verified(record: &Record, txs: &[Tx]) -> bool {

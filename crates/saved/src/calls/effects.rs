@@ -9,7 +9,7 @@ use crate::catalog::Entry;
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState, Serial};
 use crate::reconciler::Reconciler;
-use crate::record::RecordKind;
+use crate::record::{Record, RecordKind};
 use crate::remainder::Survivors;
 
 /// One record to save.
@@ -21,24 +21,18 @@ pub(super) struct Save {
     pub repeats: Option<Handle>,
 }
 
-impl Save {
-    pub fn new(body: Body, repeats: Option<Handle>) -> Self {
-        Self { body, record_state: RecordState::default(), repeats }
-    }
-}
-
 /// The [remainders](crate::remainder) that a draft leaves. Nearly always there are none. A record
 /// stays whole, and is not ended, if they would otherwise be more than `most`. What the draft itself takes
 /// over keeps its lighter witness.
 pub(super) fn remainders(
-    PendingRecord { body, relations, then, .. }: &mut PendingRecord,
+    PendingRecord { body, record_state, relations, then, .. }: &mut PendingRecord,
     most: usize,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Vec<Save>, StorageError> {
     let (records, mut saves) = (&reconciler.records, Vec::new());
     if let Then::Import { parts, .. } = then {
-        save_parts(parts.clone(), &mut saves, reconciler, cx)?;
+        save_parts(parts.clone(), (&body.record, *record_state), &mut saves, reconciler, cx)?;
     }
     if body.record.kind() == RecordKind::Abandonment {
         return Ok(saves);
@@ -50,7 +44,14 @@ pub(super) fn remainders(
         let survivors = Survivors::of_bump(&ended, &body.record);
         let count = saves.len();
         if !survivors.is_empty() {
-            save_parts(records.read(slot)?.split(survivors, cx.chain), &mut saves, reconciler, cx)?;
+            let parts = records.read(slot)?.split(survivors, cx.chain);
+            save_parts(
+                parts,
+                (&ended, reconciler.record_state(slot, cx.chain)),
+                &mut saves,
+                reconciler,
+                cx,
+            )?;
         }
         if saves.len() <= most { relations.ends.push(old) } else { saves.truncate(count) }
     }
@@ -60,6 +61,7 @@ pub(super) fn remainders(
 /// Imports come in any order, so a later record may have ended a part already.
 fn save_parts(
     mut parts: Vec<Body>,
+    (whole, whole_state): (&Record, RecordState),
     saves: &mut Vec<Save>,
     reconciler: &Reconciler,
     cx: &Context<'_>,
@@ -75,7 +77,11 @@ fn save_parts(
         }
         match survey.ending(&part, reconciler, cx)? {
             Some((_, smaller)) => parts.extend(smaller),
-            None => saves.push(Save::new(part, survey.relations(catalog).repeats)),
+            None => saves.push(Save {
+                record_state: whole_state.of_part(whole, &part.record),
+                body: part,
+                repeats: survey.relations(catalog).repeats,
+            }),
         }
     }
     Ok(())

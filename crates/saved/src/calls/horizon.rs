@@ -148,7 +148,7 @@ impl Horizon<'_> {
         self.position.routing.is_some()
     }
 
-    /// Finds the [`relations`](Self::relations) of the call's record, and makes it the newest of its kin.
+    /// Finds the relations of the call's record. It makes that the newest of its kin, and marks a repeat.
     pub fn relate(
         &self,
         record: &mut Record,
@@ -156,11 +156,27 @@ impl Horizon<'_> {
         cx: &Context<'_>,
     ) -> Result<Relations, Stop> {
         rise_above_kin(record, &reconciler.records.catalog);
-        self.relations(record, reconciler, cx)
+        reconciler.records.mark_repeat(record, self.position.is_parked())?;
+        self.find_relations(record, reconciler, cx)
+    }
+
+    /// What they are by now. It also stops if the call has since become a repeat, or a first call.
+    pub fn relations(
+        &self,
+        record: &Record,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<Relations, Stop> {
+        let mut now = record.clone();
+        reconciler.records.mark_repeat(&mut now, self.position.is_parked())?;
+        if now.repeats_since != record.repeats_since {
+            return Err(Reply::Void { committed: self.highest, has_ended: false }.into());
+        }
+        self.find_relations(record, reconciler, cx)
     }
 
     /// What the call's record repeats and ends. It stops if the call is void.
-    pub fn relations(
+    fn find_relations(
         &self,
         record: &Record,
         reconciler: &Reconciler,

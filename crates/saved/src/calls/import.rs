@@ -202,7 +202,8 @@ fn lifted(
 }
 
 /// A later `copy` takes an import's place, and undoes nothing else of its call. So that copy is saved again if the
-/// import ends other records, has more ancestors, makes it a repeat, or shows that it was right to fire.
+/// import ends other records, has more ancestors, a lighter witness or a higher rung, makes it a repeat, or shows that it
+/// was right to fire.
 fn merge(
     (Import { body: import, record_state, fork }, survey): (&Import, &Survey),
     copy: RecordSlot,
@@ -212,7 +213,9 @@ fn merge(
     let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
     let (entry, mut held) = (&catalog[copy], records.read(copy)?);
     let fork = fork.unaware_above(import.record.timestamp, catalog, cx.clock);
-    let has_grown = entry.is_wanted() && add_ancestors(&mut held, import, records);
+    let has_grown = entry.is_wanted()
+        && add_ancestors(&mut held, import, records)
+            | keep_lighter(&mut held.record, &import.record, cx);
     let (record, earlier) = (&mut held.record, &import.record);
     let is_repeat = !record_state.is_idle()
         && survey.ended_by.is_none_or(|by| by == copy)
@@ -229,14 +232,23 @@ fn merge(
         && catalog.is_made_here(entry)
         && record.fuse.as_ref().is_some_and(|fuse| fuse.funding.is_some())
         && record.called_at() == earlier.called_at();
-    if !has_grown && !is_repeat && !is_borne_out && survey.ends.is_empty() {
+    // A copy from before an abandonment says nothing of the ladder that was saved after that.
+    let progress = imported_progress(*record_state, Some(copy), reconciler);
+    let has_climbed = (entry.is_open() || entry.is_conflicted())
+        && earlier.called_at() >= record.first_called_at()
+        && reconciler.ladders.get(copy).is_some_and(|own| progress.is_above(&own.progress));
+    let is_news = has_grown || has_climbed || is_borne_out;
+    if !is_news && !is_repeat && survey.ends.is_empty() {
         return Ok(None);
     }
     // Its new index must not make it a call after the fork.
     if is_borne_out || record.fuse.is_none() && entry.index() <= fork {
         (record.after, record.is_imported) = (None, !catalog.is_of_member());
     }
-    let draft = saved_again((copy, held), !has_grown && !is_borne_out, reconciler, cx);
+    let mut draft = saved_again((copy, held), !is_news, reconciler, cx);
+    if has_climbed {
+        draft.record_state.progress = progress;
+    }
     Ok(Some(PendingRecord { relations: survey.relations(catalog), ..draft }))
 }
 

@@ -5,8 +5,34 @@
 
 use ferro_chain::Tx;
 
+use crate::ancestors::pooled_tx;
 use crate::context::Context;
-use crate::record::Record;
+use crate::record::{Record, Submitter};
+
+/// The version of a call's transaction to save. The pool skips one that is confirmed or pooled without looking at
+/// its witness, so the submitted one may be invalid.
+pub(super) fn good_witness(
+    tx: &Tx,
+    is_confirmed: bool,
+    submitter: Submitter,
+    is_verified: &mut bool,
+    cx: &Context<'_>,
+) -> Tx {
+    // A stranger could have the main loop verify forgeries for nothing.
+    let beats = |twin: &Tx| {
+        tx.weight() < twin.weight()
+            && submitter == Submitter::Wallet
+            && cx.pool.has_valid_witness(tx, &[], cx.chain)
+    };
+    let twin = if is_confirmed {
+        let confirmed = cx.chain.confirmed_tx(&tx.txid(), 0);
+        *is_verified &= confirmed.is_some();
+        confirmed.filter(|twin| !beats(twin))
+    } else {
+        pooled_tx(cx.pool, &tx.txid()).filter(|_| !cx.pool.has_heavier_twin(tx, cx.chain))
+    };
+    twin.unwrap_or_else(|| tx.clone())
+}
 
 /// Gives `record` each witness of `other` that is lighter than its own, and known to be valid. Returns
 /// whether there was any.
@@ -28,7 +54,9 @@ pub(super) fn keep_best(record: &mut Record, twins: &[Tx], cx: &Context<'_>) {
     for twin in twins {
         let relatives = Vec::from_iter(record.all_txs().cloned());
         let is_valid = |tx| cx.pool.has_valid_witness(tx, &relatives, cx.chain);
-        let is_worse = |own| is_valid(twin) && (twin.weight() < Tx::weight(own) || !is_valid(own));
+        let is_worse = |own| {
+            own != twin && is_valid(twin) && (twin.weight() < Tx::weight(own) || !is_valid(own))
+        };
         if record.find(&twin.txid()).is_some_and(is_worse) {
             record.take_witnesses(std::slice::from_ref(twin));
         }

@@ -30,6 +30,17 @@ impl Progress {
         (self.least, self.shown) > (other.least, other.shown)
     }
 
+    /// The same for a ladder in which each rung has the number that `new` gives it.
+    pub fn renumbered(self, new: impl Fn(u8) -> u8) -> Self {
+        Self {
+            shown: new(self.shown),
+            least: new(self.least),
+            left: self.left.map(|(rung, base)| (new(rung), base)),
+            lone_reach: self.lone_reach.map(&new),
+            ..self
+        }
+    }
+
     pub fn write(&self, bytes: &mut Vec<u8>) {
         let Self { shown, least, counted_height, base, left, lone_reach } = *self;
         bytes.u8(shown).u8(least);

@@ -30,10 +30,9 @@ impl Reconciler {
         {
             return Ok(judged);
         }
-        let is_to_be_offered = |tx: &&Tx| {
-            !cx.pool.contains(&tx.txid())
-                && outlook.rungs.iter().any(|rung| rung.unconfirmed.contains(tx))
-        };
+        // Even if this pool has it, the builders must not be sent it.
+        let is_to_be_offered =
+            |tx: &&Tx| outlook.rungs.iter().any(|rung| rung.unconfirmed.contains(tx));
         let mut beaten = record.beaten.to_vec();
         for ancestor in record.ancestors.iter().filter(is_to_be_offered) {
             beaten.extend(is_beaten(ancestor, record, records)?.then(|| ancestor.txid()));

@@ -144,12 +144,14 @@ impl World {
     fn judge(&self, node: &Rig, seed: u64) -> [usize; 2] {
         let mut judged = [0; 2];
         for (at, made) in self.made.iter().enumerate() {
-            let (later, is_open) = (&self.made[at..], made.act.is_open_on(node));
+            let is_open = made.act.is_open_on(node);
+            let may_end =
+                |later: &Made| later.act.ends(made.act) && !self.must_repeat(later.act, at);
             let story = || format!("seed {seed}, call {at}: {:?}", self.made);
             if made.act == Act::AbandonParent {
                 continue;
             }
-            if made.is_acknowledged && !later.iter().any(|later| later.act.ends(made.act)) {
+            if made.is_acknowledged && !self.made[at..].iter().any(may_end) {
                 assert!(is_open, "it is lost: {}", story());
                 judged[0] += 1;
             }
@@ -167,8 +169,34 @@ impl World {
     }
 
     fn is_ended(&self, at: usize) -> bool {
-        let ends_it = |later: &Made| later.is_acknowledged && later.act.ends(self.made[at].act);
-        self.made[at..].iter().any(ends_it)
+        let ends_it = |(nth, later): (usize, &Made)| {
+            later.is_acknowledged && later.act.ends(self.made[at].act) && !self.may_repeat(nth, at)
+        };
+        self.made.iter().enumerate().skip(at).any(ends_it)
+    }
+
+    /// Whether the `nth` call may repeat one from before `at`. It then ends nothing that came in between.
+    fn may_repeat(&self, nth: usize, at: usize) -> bool {
+        let act = self.made[nth].act;
+        // What a payment leaves of a package is the same as its child alone.
+        let is_same = |made: &Made| {
+            made.act == act
+                || matches!(act, Act::Lone(fee_sat) if made.act == Act::Package(fee_sat))
+        };
+        let abandons = |made: &Made| {
+            made.is_acknowledged && made.act == Act::AbandonParent && made.act.ends(act)
+        };
+        let start = self.made[..nth].iter().rposition(abandons).unwrap_or(0);
+        act != Act::AbandonParent && self.made[start.min(at)..at].iter().any(is_same)
+    }
+
+    /// Whether every later call for the same must.
+    fn must_repeat(&self, act: Act, at: usize) -> bool {
+        let first =
+            self.made[..at].iter().rposition(|made| made.is_acknowledged && made.act == act);
+        first.is_some_and(|first| {
+            self.made[first..].iter().all(|made| made.act != Act::AbandonParent)
+        })
     }
 }
 

@@ -20,6 +20,7 @@ mod old_format;
 mod outside;
 mod refills;
 mod remainders;
+mod repeats;
 mod restores;
 mod salvage;
 mod scenarios;

@@ -5,7 +5,7 @@ use ferro_node::{Event, EventKind};
 
 use super::catalog::Catalog;
 use super::ledger::{Ledger, Move};
-use super::record::{ChainStatus, Presence, Record, Rung};
+use super::record::{ChainStatus, FirstCall, Presence, Record, Rung};
 
 impl Record {
     /// Judges it against a new tip. The node has seen what was in the blocks that it undid.
@@ -25,6 +25,23 @@ impl Record {
             (climb.owed, climb.owed_on_disk) =
                 (climb.owed.min(index), climb.owed_on_disk.min(index));
             climb.highest_foreign = climb.highest_foreign.max(Some(index));
+        }
+    }
+
+    /// The first call of a submission of the same package. Only an abandonment makes that a new wish.
+    pub fn first_call_of_repeat(&self) -> FirstCall {
+        let is_repeated = match (self.presence, self.met_bump, self.met_abandonment) {
+            (Presence::Gone { is_final: true, .. }, ..) => false,
+            _ if self.is_vague || self.was_buried => return FirstCall::Unknown,
+            (Presence::Saved, ..) | (Presence::Abandoned, true, false) => true,
+            (Presence::Abandoned, false, true) => false,
+            _ => return FirstCall::Unknown,
+        };
+        match self.first_call {
+            _ if !is_repeated => FirstCall::Latest,
+            FirstCall::Latest if self.is_stamp_listed => FirstCall::At(self.timestamp),
+            FirstCall::Latest => FirstCall::Unknown,
+            first => first,
         }
     }
 
@@ -74,7 +91,7 @@ impl Record {
                 _ => Presence::Unknown,
             };
             new.on_disk.retain(|txid| self.on_disk.contains(txid));
-            (new.is_vague, new.owed_event) = (true, None);
+            (new.is_vague, new.owed_event, new.first_call) = (true, None, FirstCall::Unknown);
             new.is_payment |= self.is_payment;
         }
         new.was_buried |= self.was_buried;
@@ -92,6 +109,7 @@ impl Record {
         if !self.holds(&abandonment.rungs[0].child().txid()) || !is_earlier {
             return;
         }
+        self.met_abandonment = true;
         match (self.presence, abandonment.presence) {
             (Presence::Abandoned, _) => {}
             (_, Presence::InDoubt) => self.end(Presence::InDoubt),

@@ -32,7 +32,7 @@ impl Leftovers {
         self.left.insert((earlier.name.clone(), left.map(Tx::txid).collect()));
     }
 
-    /// The members of a conflicted record that can still confirm, as far as the node can tell.
+    /// The members and rungs of a conflicted record that can still confirm, as far as the node can tell.
     pub fn note_tip(&mut self, record: &Record, catalog: &Catalog, ledger: &Ledger) {
         if !matches!(record.chain_status(), ChainStatus::Conflicted { .. }) {
             return;
@@ -42,7 +42,7 @@ impl Leftovers {
             let mut known = family.iter().filter(|tx| record.holds(&tx.txid()) || record.knows(tx));
             !family.is_empty() && known.all(|tx| ledger.conflict_height(tx).is_none())
         };
-        let left = record.members().filter(|tx| record.always_has(tx)).filter(can_confirm);
+        let left = record.members().filter(can_confirm);
         self.left.insert((record.name.clone(), left.map(Tx::txid).collect()));
     }
 

@@ -74,8 +74,8 @@ fn a_ladder_bears_hardships_among_liars() {
 fn seeds_that_once_failed_pass() {
     let seeds = include_str!("failed-seeds.txt").split_whitespace();
     replay::<History>(&Vec::from_iter(seeds.map(|seed| seed.parse().expect("a number"))));
-    replay::<Tower>(&[510, 566, 3_082, 5_472, 5_663, 5_773, 10_704]);
-    replay::<Twins>(&[819, 3_322, 3_372, 3_413, 11_363, 14_574]);
+    replay::<Tower>(&[510, 566, 3_082, 5_472, 5_663, 5_773, 10_704, 22_854]);
+    replay::<Twins>(&[819, 3_322, 3_372, 3_413, 11_363, 14_574, 20_030, 20_151]);
 }
 
 impl Trial for History {

@@ -17,6 +17,12 @@ pub struct Record {
     pub name: Name,
     /// Later submissions have higher timestamps.
     pub timestamp: u64,
+    /// Whether that is the node's own, and no guess of the model.
+    pub is_stamp_listed: bool,
+    pub first_call: FirstCall,
+    /// Whether a bump, and whether an abandonment, may have ended it since its last call.
+    pub met_bump: bool,
+    pub met_abandonment: bool,
     pub presence: Presence,
     /// A plain package has one.
     pub rungs: Vec<Rung>,
@@ -51,6 +57,15 @@ pub struct Record {
     pub events: Vec<&'static str>,
     /// An event that a call has made due.
     pub owed_event: Option<&'static str>,
+}
+
+/// Which call first asked for a record. It ends only what came before that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FirstCall {
+    #[default]
+    Latest,
+    At(u64),
+    Unknown,
 }
 
 /// When the node has noticed a record's conflict, at the latest. One that did not see the conflict
@@ -172,6 +187,10 @@ impl Record {
             rungs: self.rungs.clone(),
             on_disk: self.on_disk.clone(),
             timestamp: self.timestamp,
+            is_stamp_listed: true,
+            first_call: self.first_call,
+            met_bump: self.met_bump,
+            met_abandonment: self.met_abandonment,
             presence: self.presence,
             is_payment: self.is_payment,
             is_abandonment: self.is_abandonment,

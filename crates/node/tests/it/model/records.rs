@@ -6,7 +6,7 @@ use super::catalog::Catalog;
 use super::duties::Duties;
 use super::ledger::{Ledger, Move};
 use super::leftovers::Leftovers;
-use super::record::{Cause, ChainStatus, Noticed, Presence, Record};
+use super::record::{Cause, ChainStatus, FirstCall, Noticed, Presence, Record};
 use super::supersession;
 
 #[derive(Default)]
@@ -40,6 +40,9 @@ impl Records {
         let at = self.all.iter().position(|old| old.name == new.name);
         if new.is_gone() {
             return self.all.extend(at.is_none().then_some(new));
+        }
+        if let Some(old) = at.filter(|_| !new.is_import) {
+            new.first_call = self.all[old].first_call_of_repeat();
         }
         self.duties.note_saved(&new);
         self.leftovers.note_saved(&new);
@@ -83,6 +86,7 @@ impl Records {
                 let may_be_gone = self.all[other].was_buried && outcome != Presence::InDoubt;
                 let outcome = if may_be_gone { Presence::Unknown } else { outcome };
                 self.leftovers.note_bump(&self.all[other], &new);
+                self.all[at].met_bump = true;
                 self.all[at].end(outcome);
                 new.end(outcome);
             }
@@ -90,6 +94,7 @@ impl Records {
         for other in others {
             if let Some(outcome) = outcome(&new, &self.all[other], catalog, self.is_pruned) {
                 self.leftovers.note_bump(&new, &self.all[other]);
+                self.all[other].met_bump = true;
                 self.all[other].end(outcome);
             }
         }
@@ -227,10 +232,19 @@ fn outcome(
     {
         return None;
     }
+    let is_older = match later.first_call {
+        FirstCall::Latest => Some(true),
+        // A stamp that is not listed yet is above all that are.
+        FirstCall::At(first) if is_order_known => Some(earlier.timestamp < first),
+        _ => None,
+    };
+    if is_older == Some(false) {
+        return None;
+    }
     match supersession::ends(later, earlier, catalog, is_pruned) {
         Some(false) => None,
         _ if !later.is_certain() => Some(later.presence),
-        Some(true) if is_order_known => {
+        Some(true) if is_order_known && is_older.is_some() => {
             // It stays, idle, if it was there.
             Some(if earlier.is_certain() { Presence::Abandoned } else { earlier.presence })
         }

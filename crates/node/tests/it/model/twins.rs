@@ -17,10 +17,9 @@ use super::calls::repeat_of;
 use super::checks::Violation;
 use super::history::History;
 use super::reads::{self, Exports, import_call};
-use super::record::{Name, Presence, Record};
+use super::record::{Name, Presence};
 use super::search::Trial;
 use super::setup::Setup;
-use super::supersession;
 
 const STEADY: usize = 1;
 const SHAKEN: usize = 2;
@@ -160,20 +159,14 @@ impl Twins {
         }
     }
 
-    /// Sends a call again whose record is still wanted, unless it would now supersede another. It may be refused.
+    /// Sends a call again whose record is still wanted. It may be refused.
     fn repeat(&mut self, rng: &mut SmallRng) {
         let Some((name, call)) = self.calls.choose(rng) else { return };
-        let History { records, armings, catalog, .. } = &self.history;
+        let History { records, armings, .. } = &self.history;
         let saved = records.live().filter(|it| it.presence == Presence::Saved && !it.is_remainder);
         let armed = armings.rows.iter().filter(|it| !it.is_gone() && !it.is_bumped);
         let wanted = saved.chain(armed.map(|row| &row.record)).find(|record| record.name == *name);
-        let ends_none = |record: &Record| {
-            let mut others = records
-                .live()
-                .filter(|other| other.presence == Presence::Saved && other.name != *name);
-            others.all(|other| supersession::ends(record, other, catalog, false) == Some(false))
-        };
-        if wanted.is_some_and(|it| matches!(call, Call::Arm(_)) || ends_none(it)) {
+        if wanted.is_some() {
             let (call, names) = (repeat_of(call), self.names(&name.txids));
             self.tell(&format!("gets {names} again"));
             self.call(call);

@@ -248,11 +248,15 @@ impl Calls {
         if self.member.disarmed.covers(&body.record) {
             return stop(ImportOutcome::Superseded);
         }
+        // Its member may have lacked the first call.
+        if body.record.fuse.is_none() && !body.record.is_remainder {
+            reconciler.records.mark_repeat(&mut body.record, false)?;
+        }
         let survey = match rule(&body, reconciler, cx)? {
             Ruling::Adopt(survey) => survey,
             Ruling::Known => return stop(ImportOutcome::Known),
             Ruling::Ended(_, parts) => {
-                self.park_all(parts, reconciler, cx)?;
+                self.park_all(parts, (&body.record, record_state), reconciler, cx)?;
                 return stop(ImportOutcome::Superseded);
             }
         };
@@ -281,9 +285,10 @@ impl Calls {
         let slot = reconciler.records.catalog.slot_of(serial)?;
         let (body, record) =
             (reconciler.records.read(slot).ok()?, reconciler.records.get(slot).ok()?);
+        let record_state = reconciler.record_state(slot, cx.chain);
         let ruling = match body.record.after {
             Some(_) => rule(&body, reconciler, cx),
-            None => rule_own(&body, reconciler.record_state(slot, cx.chain), reconciler, cx),
+            None => rule_own(&body, record_state, reconciler, cx),
         };
         match ruling.ok()? {
             Ruling::Adopt(survey) => {
@@ -291,14 +296,14 @@ impl Calls {
                     && let Some((ending, parts)) = survey.ending(&body, reconciler, cx).ok()?
                 {
                     reconciler.retire(slot, ending, cx.chain);
-                    self.park_all(parts, reconciler, cx).ok()?;
+                    self.park_all(parts, (&record, record_state), reconciler, cx).ok()?;
                 }
                 return Some((slot, body));
             }
             Ruling::Known => reconciler.forget(slot, Some(&record)),
             Ruling::Ended(ending, parts) => {
                 reconciler.end(slot, Some(&record), ending);
-                self.park_all(parts, reconciler, cx).ok()?;
+                self.park_all(parts, (&record, record_state), reconciler, cx).ok()?;
             }
         }
         None
@@ -307,6 +312,7 @@ impl Calls {
     fn park_all(
         &mut self,
         parts: Vec<Body>,
+        (whole, whole_state): (&Record, RecordState),
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) -> Result<(), StorageError> {
@@ -315,7 +321,8 @@ impl Calls {
             if part.record.after.is_none()
                 || !matches!(rule(&part, reconciler, cx), Ok(Ruling::Known))
             {
-                self.park(part, RecordState::default(), reconciler, cx)?;
+                let record_state = whole_state.of_part(whole, &part.record);
+                self.park(part, record_state, reconciler, cx)?;
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use ferro_node::SpendState;
 use super::Violation;
 use crate::model::armings::Row;
 use crate::model::history::History;
-use crate::model::record::{Cause, ChainStatus, Climb, Presence, Record};
+use crate::model::record::{Cause, ChainStatus, Climb, FirstCall, Presence, Record};
 use crate::model::{reads, supersession};
 
 impl History {
@@ -31,6 +31,7 @@ impl History {
                     Presence::InDoubt
                 });
                 (row.was_due, row.is_bumped, row.counts_from) = (true, true, None);
+                self.recall_bumps(row);
             }
             calls.iter().for_each(|call| self.apply_call(call, row));
             for (funding, outcome) in &disarmed {
@@ -153,6 +154,15 @@ impl History {
         row.is_gone() && !row.has_tombstone && !(is_remembered && self.has_disk_recovered())
     }
 
+    /// A restored row meets again the bumps that the node still has, and those leave of it what they left before.
+    fn recall_bumps(&mut self, row: &Row) {
+        for bump in self.records.all.iter().filter(|record| !record.is_gone()) {
+            if supersession::ends(bump, &row.record, &self.catalog, true) != Some(false) {
+                self.records.leftovers.note_bump(bump, &row.record);
+            }
+        }
+    }
+
     fn apply_call(&mut self, call: &Record, row: &mut Row) {
         let is_same = !call.is_abandonment && call.name == row.record.name;
         row.counts_from.take_if(|_| is_same);
@@ -182,7 +192,7 @@ impl History {
         let mut fired = Record { presence: Presence::Unknown, ..row.record.clone() };
         let ancestors = fired.rungs[0].unconfirmed.iter().filter(|_| self.span.disconnected == 0);
         fired.on_disk = fired.members().chain(ancestors).map(Tx::txid).collect();
-        (fired.is_vague, fired.is_unwritten) = (true, true);
+        (fired.is_vague, fired.is_unwritten, fired.first_call) = (true, true, FirstCall::Unknown);
         fired.climb.iter_mut().for_each(|climb| climb.is_start_unknown = true);
         self.records.note_foreign(row.record.rungs.iter().flat_map(|rung| &rung.members));
         self.records.leftovers.note_saved(&fired);

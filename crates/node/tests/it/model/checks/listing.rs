@@ -10,7 +10,7 @@ use super::Violation;
 use crate::model::calls::Backup;
 use crate::model::history::History;
 use crate::model::reads::{export, listing, name};
-use crate::model::record::{Cause, ChainStatus, Presence, Record};
+use crate::model::record::{Cause, ChainStatus, FirstCall, Presence, Record};
 
 impl History {
     /// Also settles whatever the model could not know, such as the outcome of an unanswered call.
@@ -100,6 +100,7 @@ impl History {
         }
         (record.is_remainder, record.is_unwritten, record.beaten) = (true, true, export.beaten);
         (record.presence, record.is_vague) = (Presence::Unknown, true);
+        record.first_call = FirstCall::Unknown;
         match at {
             Some(at) => self.records.all[at] = record,
             None => self.records.all.push(record),
@@ -232,7 +233,7 @@ impl History {
 impl Record {
     fn adopt_terms(&mut self, entry: &Listed) {
         (self.timestamp, self.is_payment) = (entry.timestamp.0, entry.kind == RecordKind::Payment);
-        self.is_vague = self.has_repeat_in_doubt;
+        (self.is_vague, self.is_stamp_listed) = (self.has_repeat_in_doubt, true);
         if let (Some(climb), Some(position)) = (&mut self.climb, entry.ladder) {
             (climb.deadline_height, climb.listed) = (position.deadline_height, position.rung);
             climb.highest = climb.highest.max(position.rung);

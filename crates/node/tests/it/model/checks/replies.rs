@@ -6,7 +6,7 @@ use ferro_pool::Reason;
 use super::Violation;
 use crate::model::calls::verdict;
 use crate::model::history::History;
-use crate::model::record::{ChainStatus, Presence, Record};
+use crate::model::record::{ChainStatus, FirstCall, Presence, Record};
 use crate::model::supersession;
 
 /// Generous room for what a record has on disk beside its own transactions: its header.
@@ -50,8 +50,13 @@ impl History {
         if !self.has_disk_recovered() {
             return Ok(());
         }
-        let ends =
-            |old: &Record| old.timestamp < record.timestamp && self.ends(record, old) == Some(true);
+        let copy = self.records.all.iter().find(|old| old.name == record.name);
+        let first = match copy.map(Record::first_call_of_repeat).unwrap_or_default() {
+            FirstCall::Latest => record.timestamp,
+            FirstCall::At(first) => first,
+            FirstCall::Unknown => 0,
+        };
+        let ends = |old: &Record| old.timestamp < first && self.ends(record, old) == Some(true);
         if self.saved_records().any(ends) {
             return Err(self.violation("a bump is refused for the quota", record, ""));
         }

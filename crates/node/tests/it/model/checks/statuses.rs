@@ -42,7 +42,9 @@ impl History {
         };
         let latest =
             holders().filter(|holder| holder.presence == Presence::Saved).max_by_key(|holder| {
-                (holder.timestamp, !holder.is_remainder, is_shown_remainder(holder))
+                let is_conflicted = matches!(holder.chain_status(), ChainStatus::Conflicted { .. });
+                let goes_on = holder.is_remainder && holder.climb.is_some() && !is_conflicted;
+                (holder.timestamp, goes_on, !holder.is_remainder, is_shown_remainder(holder))
             });
         let rows = self.armings.rows.iter().filter(|row| !row.is_gone() && row.record.holds(txid));
         match (latest, status) {

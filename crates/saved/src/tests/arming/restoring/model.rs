@@ -33,13 +33,25 @@ pub enum Call {
 enum State {
     /// Since this call.
     Armed(usize),
-    /// Since this call, which any others have only repeated.
-    Saved(usize),
+    Saved(Saving),
+}
+
+/// The places among the calls that bear on what is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Saving {
+    /// Any other calls have only repeated this one.
+    first: usize,
+    /// Its latest submission or firing.
+    last: usize,
+    /// The arming of that firing.
+    armed: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Model {
     things: BTreeMap<(Thing, bool), State>,
+    /// The first call of each that a bump has ended. To send that again is a repeat too.
+    superseded: BTreeMap<(Thing, bool), usize>,
     pub is_watched: bool,
 }
 
@@ -83,7 +95,9 @@ impl Model {
                 models.extend(model.sparing((now, calls), lost));
                 model.take(now, *call);
                 match call {
-                    Call::Parent => models.extend(model.fired(|since| since < lost && lost <= now)),
+                    Call::Parent => {
+                        models.extend(model.fired(now, |since| since < lost && lost <= now))
+                    }
                     _ => _ = models.insert(model),
                 }
             }
@@ -92,22 +106,38 @@ impl Model {
     }
 
     /// What else may come of a call that repeats a record from before the loss.
-    fn without_history(&self, (now, calls): (usize, &[Call]), lost: usize) -> Option<Self> {
-        let is_away = |key| now >= lost && self.saved_since(key).is_some_and(|since| since < lost);
+    fn without_history(&self, (now, calls): (usize, &[Call]), lost: usize) -> Vec<Self> {
+        let is_away = |since: Option<usize>| now >= lost && since.is_some_and(|since| since < lost);
         let mut model = self.clone();
         model.take(now, calls[now]);
         match calls[now] {
-            // It may pass for a first call, and so bump what has been armed since.
-            Call::Submit(new, has_cheat) if is_away((new, has_cheat)) => {
-                let is_new = |state| matches!(state, State::Armed(since) if since >= lost);
-                model.things.retain(|(old, _), state| !(is_new(*state) && new.bumps(*old)));
+            // It may pass for a first call, and so bump what has been saved since its first, or armed since the loss.
+            Call::Submit(new, has_cheat) if is_away(self.first_call((new, has_cheat))) => {
+                let mut models = vec![model.clone()];
+                for (key, state) in model.things {
+                    if matches!(state, State::Armed(since) if since >= lost && new.bumps(key.0))
+                        || matches!(state, State::Saved(_) if new.beats(key.0))
+                    {
+                        let mut ended = models.clone();
+                        ended.iter_mut().for_each(|model| model.supersede(key));
+                        models.extend(ended);
+                    }
+                }
+                // A backup need not have a superseded record.
+                if self.saved_since((new, has_cheat)).is_none() {
+                    let mut fresh = self.clone();
+                    fresh.superseded.remove(&(new, has_cheat));
+                    fresh.take(now, calls[now]);
+                    models.push(fresh);
+                }
+                models
             }
-            Call::Arm(new) if is_away((new, false)) => {
+            Call::Arm(new) if is_away(self.saved_since((new, false))) => {
                 model.things.insert((new, false), State::Armed(now));
+                vec![model]
             }
-            _ => return None,
+            _ => Vec::new(),
         }
-        Some(model)
     }
 
     /// The same for a submission that spares what was saved before the loss.
@@ -127,12 +157,13 @@ impl Model {
         (now >= lost).then_some(model)
     }
 
-    fn fired(self, may_be_away: impl Fn(usize) -> bool) -> Vec<Self> {
+    fn fired(self, now: usize, may_be_away: impl Fn(usize) -> bool) -> Vec<Self> {
         let mut models = vec![self.clone()];
         for (key, state) in self.things {
             let State::Armed(since) = state else { continue };
             let unfired = if may_be_away(since) { models.clone() } else { Vec::new() };
-            models.iter_mut().for_each(|it| _ = it.things.insert(key, State::Saved(since)));
+            let fired = State::Saved(Saving { first: since, last: now, armed: Some(since) });
+            models.iter_mut().for_each(|it| _ = it.things.insert(key, fired));
             models.extend(unfired);
         }
         models
@@ -145,16 +176,32 @@ impl Model {
     fn take(&mut self, now: usize, call: Call) {
         match call {
             Call::Submit(new, has_cheat) => {
-                let first = self.saved_since((new, has_cheat)).unwrap_or(now);
-                self.things.retain(|(old, _), state| match *state {
-                    State::Armed(since) => since > first || !new.bumps(*old),
-                    State::Saved(_) => !new.beats(*old),
-                });
-                self.things.insert((new, has_cheat), State::Saved(first));
+                let first = self.first_call((new, has_cheat)).unwrap_or(now);
+                for (key, state) in self.things.clone() {
+                    let bumps = |since: usize| since < first && new.bumps(key.0);
+                    let is_ended = match state {
+                        State::Armed(since) => bumps(since),
+                        State::Saved(it) => {
+                            it.last < first && new.beats(key.0) || it.armed.is_some_and(bumps)
+                        }
+                    };
+                    is_ended.then(|| self.supersede(key));
+                }
+                self.things.insert(
+                    (new, has_cheat),
+                    State::Saved(Saving { first, last: now, armed: None }),
+                );
             }
-            Call::Arm(new) if self.saved_since((new, false)).is_some() => {}
+            Call::Arm(new)
+                if let Some(State::Saved(saving)) = self.things.get_mut(&(new, false)) =>
+            {
+                (saving.last, saving.armed) = (now, Some(now));
+            }
             Call::Arm(new) => _ = self.things.insert((new, false), State::Armed(now)),
-            Call::Abandon(thing) => self.things.retain(|(held, _), _| *held != thing),
+            Call::Abandon(thing) => {
+                self.things.retain(|(held, _), _| *held != thing);
+                self.superseded.retain(|(held, _), _| *held != thing);
+            }
             Call::Disarm => self.things.retain(|_, state| matches!(state, State::Saved(_))),
             Call::Watch(is_watched) => self.is_watched = is_watched,
             Call::Cheat | Call::Parent => {}
@@ -162,6 +209,15 @@ impl Model {
     }
 
     fn saved_since(&self, thing: (Thing, bool)) -> Option<usize> {
-        if let State::Saved(since) = self.things.get(&thing)? { Some(*since) } else { None }
+        if let State::Saved(saving) = self.things.get(&thing)? { Some(saving.first) } else { None }
+    }
+
+    fn first_call(&self, thing: (Thing, bool)) -> Option<usize> {
+        self.saved_since(thing).or(self.superseded.get(&thing).copied())
+    }
+
+    fn supersede(&mut self, thing: (Thing, bool)) {
+        self.superseded.extend(self.saved_since(thing).map(|first| (thing, first)));
+        self.things.remove(&thing);
     }
 }

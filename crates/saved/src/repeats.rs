@@ -1,0 +1,39 @@
+//! Which calls are repeats. Such a call [ends](super::supersede) only what its first call could have ended.
+
+use super::catalog::{Entry, RecordSlot};
+use super::record::{Record, RecordKind};
+use super::records::Records;
+use crate::StorageError;
+
+impl Records {
+    /// Makes the record of a call a repeat, if it is one. A call in doubt may never take effect, so only one that
+    /// `is_parked` too can repeat it.
+    pub(super) fn mark_repeat(
+        &self,
+        record: &mut Record,
+        is_parked: bool,
+    ) -> Result<(), StorageError> {
+        let mut copies = self.copies_of(record)?;
+        copies.retain(|(slot, copy)| {
+            self.is_repeatable(*slot, copy) && (is_parked || !self.catalog[*slot].is_in_doubt)
+        });
+        match copies.into_iter().min_by_key(|(_, copy)| copy.first_called_at()) {
+            Some((slot, copy)) => record.repeat((&self.catalog[slot], &copy), &self.catalog),
+            None => (record.repeats_since, record.first_index) = Default::default(),
+        }
+        Ok(())
+    }
+
+    /// Whether a call for the same as this record is a repeat. A bump does not make it a new wish, and an
+    /// abandonment does.
+    pub(super) fn is_repeatable(&self, slot: RecordSlot, record: &Record) -> bool {
+        let entry = &self.catalog[slot];
+        let abandons = |other: &Entry| {
+            other.kind == RecordKind::Abandonment && other.timestamp > entry.timestamp
+        };
+        entry.is_wanted()
+            || entry.is_superseded
+                && !entry.is_abandoned
+                && record.names().all(|txid| self.named(txid, abandons).next().is_none())
+    }
+}
