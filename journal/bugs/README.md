@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-681 of 702 are fixed, and 13 are physical limits.
+689 of 710 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -40,6 +40,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [bump-misses-a-groups-fresh-firing](bump-misses-a-groups-fresh-firing.md) | 1 | lost data | fixed |
 | [catching-up-leaves-no-remainder](catching-up-leaves-no-remainder.md) | 1 | lost data | fixed |
 | [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | fixed |
+| [conflict-of-a-side-member-ends-the-rungs](conflict-of-a-side-member-ends-the-rungs.md) | 1 | lost data | fixed |
 | [cut-off-builder-outruns-the-others](cut-off-builder-outruns-the-others.md) | 1 | lost data | fixed |
 | [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
@@ -47,6 +48,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [emptied-saved-goes-on-acknowledging](emptied-saved-goes-on-acknowledging.md) | 1 | lost data | fixed |
 | [failed-read-leaves-a-member-a-second-copy](failed-read-leaves-a-member-a-second-copy.md) | 1 | lost data, wrong answer | fixed |
 | [first-restore-shuts-out-the-rest](first-restore-shuts-out-the-rest.md) | 1 | lost data | fixed |
+| [first-submission-saves-a-confirmed-twin](first-submission-saves-a-confirmed-twin.md) | 1 | lost data | fixed |
 | [group-on-old-disks-overrules-its-backup](group-on-old-disks-overrules-its-backup.md) | 1 | lost data, broken promise | fixed |
 | [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | fixed |
 | [group-undoes-its-stand-ins-calls](group-undoes-its-stand-ins-calls.md) | 1 | lost data | fixed |
@@ -77,6 +79,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [refilled-member-revives-a-disarmed-record](refilled-member-revives-a-disarmed-record.md) | 1 | lost data | fixed |
 | [repeat-drops-saved-ancestors](repeat-drops-saved-ancestors.md) | 1 | lost data | fixed |
 | [repeat-keeps-a-forged-rung](repeat-keeps-a-forged-rung.md) | 1 | lost data, wrong answer | fixed |
+| [repeat-of-a-ladder-ends-its-bump](repeat-of-a-ladder-ends-its-bump.md) | 1 | lost data | fixed |
+| [repeat-of-a-payment-ends-a-fired-justice](repeat-of-a-payment-ends-a-fired-justice.md) | 1 | lost data | fixed |
 | [repeat-overwrites-the-lighter-witness](repeat-overwrites-the-lighter-witness.md) | 1 | lost data | fixed |
 | [repeated-payment-ends-an-armed-sweep](repeated-payment-ends-an-armed-sweep.md) | 1 | lost data | fixed |
 | [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) | 1 | lost data | fixed |
@@ -368,7 +372,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | fixed |
 | [superseded-armed-record-comes-back](superseded-armed-record-comes-back.md) | 2 | broken promise, wrong answer | fixed |
 | [top-rung-lists-a-stale-deadline](top-rung-lists-a-stale-deadline.md) | 2 | wrong answer | fixed |
+| [tower-model-fails-a-seed](tower-model-fails-a-seed.md) | 2 | wrong answer | fixed |
 | [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | fixed |
+| [twins-differ-on-a-beaten-ancestor](twins-differ-on-a-beaten-ancestor.md) | 2 | wrong answer | fixed |
 | [unanswered-withdrawal-leaves-a-pin-standing](unanswered-withdrawal-leaves-a-pin-standing.md) | 2 | wrong answer | fixed |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [unused-quota-of-zero-fails-health](unused-quota-of-zero-fails-health.md) | 2 | wrong answer | fixed |
@@ -642,12 +648,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [hung-source-holds-up-a-refill](hung-source-holds-up-a-refill.md) | 3 | broken promise | fixed |
 | [idle-node-shows-a-payments-source](idle-node-shows-a-payments-source.md) | 3 | broken promise | fixed |
 | [imitation-holds-a-rescue-in-gossip](imitation-holds-a-rescue-in-gossip.md) | 3 | broken promise | limit |
+| [import-keeps-a-known-ladders-old-rung](import-keeps-a-known-ladders-old-rung.md) | 3 | broken promise | fixed |
 | [junk-through-a-node-demotes-its-rescue](junk-through-a-node-demotes-its-rescue.md) | 3 | broken promise | fixed |
 | [ladder-forgets-its-rung](ladder-forgets-its-rung.md) | 3 | broken promise | fixed |
 | [ladder-misdates-a-block-it-cannot-check](ladder-misdates-a-block-it-cannot-check.md) | 3 | broken promise | fixed |
 | [ladder-misses-a-climb](ladder-misses-a-climb.md) | 3 | broken promise | fixed |
 | [ladder-outbids-a-replacement-of-its-parent](ladder-outbids-a-replacement-of-its-parent.md) | 3 | broken promise | fixed |
 | [ladder-skips-a-block-of-its-own-second](ladder-skips-a-block-of-its-own-second.md) | 3 | broken promise | fixed |
+| [ladders-remainder-starts-again](ladders-remainder-starts-again.md) | 3 | broken promise | fixed |
 | [large-blocks-do-not-cross-pruned-relays](large-blocks-do-not-cross-pruned-relays.md) | 3 | broken promise | fixed |
 | [large-child-keeps-its-parent-out](large-child-keeps-its-parent-out.md) | 3 | broken promise | fixed |
 | [large-circle-misses-an-ending](large-circle-misses-an-ending.md) | 3 | broken promise | fixed |

@@ -1,0 +1,5 @@
+//! The rules, without a node.
+
+mod channel;
+mod pages;
+mod properties;
