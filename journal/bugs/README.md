@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-689 of 710 are fixed, and 13 are physical limits.
+690 of 711 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -226,6 +226,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
+| [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
