@@ -154,13 +154,19 @@ impl Watch {
     }
 
     /// For a watch on a rescue and its displacer, which is withdrawn at `withdrawn`. Ends when 95%
-    /// of the builders that are not `left_out` hold the rescue after that.
-    pub(super) async fn comeback(mut self, withdrawn: Instant, left_out: &[usize]) -> Return {
+    /// of the builders that are not `left_out` hold the rescue after that. The displacer should have left them
+    /// by `gone_by`.
+    pub(super) async fn comeback(
+        mut self,
+        withdrawn: Instant,
+        gone_by: Instant,
+        left_out: &[usize],
+    ) -> Return {
         let builders = self.run.setup.builders;
         let mut comeback = Comeback::new(builders, self.run.now_us(), self.micros(withdrawn));
         left_out.iter().for_each(|builder| comeback.remove_builder(*builder));
         while let Some(Sighting { builder, poll, holds }) =
-            self.next_before(withdrawn + PATIENCE).await
+            self.next_before(gone_by + PATIENCE).await
         {
             match holds.as_deref() {
                 Some(&[rescue, displacer]) => comeback.observe(builder, rescue, displacer, poll),

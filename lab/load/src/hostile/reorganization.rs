@@ -65,7 +65,7 @@ pub(super) async fn run(bench: &mut Bench<'_>, undone: Undone) -> Reorganization
 
     let start = Instant::now();
     bench.wallets.schedule(Class::Reorg, start..start + RESCUES_FOR, &[]);
-    bench.wallets.revive(buried, start);
+    bench.wallets.revive(buried, start, start + SWITCH_PATIENCE);
     report.undone_txs = fork.undone_txs;
     if let Ok(Ok(tip)) = timeout(SWITCH_PATIENCE, fork.decide(&new)).await {
         let decided = Instant::now();

@@ -169,9 +169,10 @@ impl Wallets {
     }
 
     /// Times those through the reorganization that is ordered at `due`.
-    pub(super) fn revive(&mut self, buried: Vec<Buried>, due: Instant) {
+    pub(super) fn revive(&mut self, buried: Vec<Buried>, due: Instant, switched_by: Instant) {
         for Buried { rescue, reply } in buried {
-            self.playing.spawn(async move { Rescue { due, ..rescue }.revived(reply).await });
+            self.playing
+                .spawn(async move { Rescue { due, ..rescue }.revived(reply, switched_by).await });
         }
     }
 
@@ -258,7 +259,7 @@ impl Rescue {
             sleep_until(self.due - MOVE).await;
             let packages: [&[Tx]; 2] = [&txs[1..], &[displacer]];
             let watch = self.shared.lookout.watch(self.number.into(), self.due, &packages);
-            watch.comeback(self.due, &[]).await
+            watch.comeback(self.due, self.due, &[]).await
         };
         let (mut outcome, comeback) = self.outcome(&txs[1..], self.submit(&txs), comeback).await;
         outcome.time_s =
@@ -268,13 +269,13 @@ impl Rescue {
     }
 
     /// A builder's switch shows as the rival's leaving its chain.
-    async fn revived(&self, reply: Result<(), String>) -> Outcome {
+    async fn revived(&self, reply: Result<(), String>, switched_by: Instant) -> Outcome {
         let ([_, child], [_, rival]) = (self.uncontested(), self.channel().double_spend().old);
         let packages: [&[Tx]; 2] = [&[child], &[rival]];
         // It stays in every poll, however late the switch comes.
-        let watch = self.shared.lookout.watch(self.number.into(), self.due + PATIENCE, &packages);
+        let watch = self.shared.lookout.watch(self.number.into(), switched_by, &packages);
         let hostile = [self.shared.cast.reorganizer()];
-        let comeback = watch.comeback(self.due, &hostile);
+        let comeback = watch.comeback(self.due, switched_by, &hostile);
         let (outcome, comeback) = self.outcome(packages[0], async { reply }, comeback).await;
         let Return { after_conflict_s, after_withdrawal_s, .. } = comeback.unwrap_or(Return::NEVER);
         Outcome { time_s: after_conflict_s, absence_s: Some(after_withdrawal_s), ..outcome }
