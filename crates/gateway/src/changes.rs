@@ -185,7 +185,7 @@ impl Run<'_> {
         let mut books = self.books();
         if verdicts > 0 {
             books.waiting_since = Instant::now();
-            self.group.note_verdict();
+            self.group.note_progress();
         }
         for (nth, (place, outcome)) in places.into_iter().zip(outcomes).enumerate() {
             // The others were only behind it, and say nothing of themselves.
@@ -241,8 +241,8 @@ impl Run<'_> {
     }
 
     /// The delay runs from the start of the call, or of the leader's silence. But while a leader is working off a
-    /// queue, to park all that waits in it would only make every member's longer. A lone rescue is in no
-    /// such queue.
+    /// queue, to park all that waits in it would only make every member's longer, and let a batch's later calls pass its
+    /// earlier ones. A lone rescue is in no such queue.
     fn parking_time(&self, began_at: Instant) -> Instant {
         let is_lone_rescue = matches!(self.calls, [call] if call.is_rescue());
         let is_queued = !is_lone_rescue && self.books().is_with_leader;
@@ -251,7 +251,7 @@ impl Run<'_> {
         let delay = self.group.parking_delay();
         match is_queued {
             true => {
-                self.group.judged_at().max(since)
+                self.group.progressed_at().max(since)
                     + delay
                     + delay * self.calls.len() as u32 / CALLS_PER_DELAY
             }

@@ -30,8 +30,8 @@ const LONGEST_CALL: Duration = Duration::from_secs(900);
 pub struct Group {
     ports: Vec<Port>,
     view: watch::Sender<View>,
-    /// When the leader last gave a verdict.
-    judged_at: Mutex<Instant>,
+    /// When the leader last gave a verdict, or was heard to have committed more.
+    progressed_at: Mutex<Instant>,
     /// Makes the monitors ask at once.
     pub hurry: Notify,
     /// How many members must have a submission on disk, if that is more than a majority.
@@ -79,7 +79,7 @@ impl Group {
         Ok(Self {
             ports: ports.collect::<Result<_, CallError>>()?,
             view: watch::Sender::new(View::new(config.nodes.len(), patience * 5)),
-            judged_at: Mutex::new(Instant::now()),
+            progressed_at: Mutex::new(Instant::now()),
             hurry: Notify::new(),
             copies: config.copies,
             patience,
@@ -171,12 +171,12 @@ impl Group {
         result.expect("the change has been made")
     }
 
-    pub fn note_verdict(&self) {
-        *self.judged_at.lock().expect("a panic ends the process") = Instant::now();
+    pub fn note_progress(&self) {
+        *self.progressed_at.lock().expect("a panic ends the process") = Instant::now();
     }
 
-    pub fn judged_at(&self) -> Instant {
-        *self.judged_at.lock().expect("a panic ends the process")
+    pub fn progressed_at(&self) -> Instant {
+        *self.progressed_at.lock().expect("a panic ends the process")
     }
 
     /// For requests that must neither queue nor end when the member goes down.

@@ -34,6 +34,11 @@ pub async fn run(gateway: Arc<Gateway>, member: usize) {
                 }
                 gateway.allow_requests_of(info.max_request_bytes);
                 let was_leader = group.view(|view| view.is_leader(member));
+                let committed = group.view(|view| Some(view.all[member].group()?.committed));
+                // A batch of related calls takes a commit for each, and has no verdict until the last.
+                if was_leader && info.group.as_ref().map(|it| it.committed) > committed {
+                    group.note_progress();
+                }
                 group.update(member, |standing| {
                     if standing.info.is_none() {
                         tracing::info!(node = group.url(member), "a node is up");
