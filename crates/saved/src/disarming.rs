@@ -192,12 +192,11 @@ impl Saved {
                 calls.await_members(id, after, cx);
                 continue;
             }
-            let row = watcher.take_disarmed(id).pop();
-            // With a route, it is saved although it finds no record. An earlier call may have taken its rows.
-            if call.is_of_channel || row.is_some() {
+            // With a route, it ends nothing that a call under way is saving.
+            if call.is_of_channel {
                 call.sequence.routing.get_or_insert(Routing { after, is_parked: false });
             }
-            if let Some(row) = row {
+            if let Some(row) = watcher.take_disarmed(id).pop() {
                 call.txids = vec![row];
             }
             let txids = call.txids.split_off(call.txids.len().saturating_sub(TOMBSTONES_AT_ONCE));

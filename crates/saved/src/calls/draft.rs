@@ -233,8 +233,7 @@ impl PendingRecord {
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
-        // It is kept even then, if the package may be on its way here.
-        if latest(reconciler, txid, cx)?.is_none() && !origin.horizon.is_routed() {
+        if latest(reconciler, txid, cx)?.is_none() && !origin.horizon.needs_tombstone() {
             return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
         }
         let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };

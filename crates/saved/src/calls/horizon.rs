@@ -11,6 +11,7 @@ use ferro_chain::Tx;
 use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
+use super::import::slot_of_kin;
 use super::relations::{Handle, Relations};
 use super::stop::Stop;
 use super::survey::Survey;
@@ -143,9 +144,10 @@ impl Horizon<'_> {
         Record { after, premise: premise.map(Box::new), ..Record::new(timestamp, terms, members) }
     }
 
-    /// Whether a call that was made earlier may still be on its way here.
-    pub fn is_routed(&self) -> bool {
-        self.position.routing.is_some()
+    /// Whether an abandonment has work to do although it finds no record. A call that was made earlier may still be on
+    /// its way here, or it has ended an armed record.
+    pub fn needs_tombstone(&self) -> bool {
+        self.position.routing.is_some() || self.position.premise.is_some()
     }
 
     /// Finds the relations of the call's record. It makes that the newest of its kin, and marks a repeat.
@@ -183,7 +185,8 @@ impl Horizon<'_> {
         cx: &Context<'_>,
     ) -> Result<Relations, Stop> {
         let catalog = &reconciler.records.catalog;
-        let survey = Survey::of(record, &|entry| self.is_later(entry), reconciler, cx)?;
+        let is_later = |entry: &Entry| self.is_later(entry, record, &reconciler.records);
+        let survey = Survey::of(record, &is_later, reconciler, cx)?;
         if let Some(lateness) = Lateness::of(record, &survey, &reconciler.records)? {
             let has_ended = lateness != Lateness::WouldEndLater;
             return Err(Reply::Void { committed: self.highest, has_ended }.into());
@@ -197,11 +200,27 @@ impl Horizon<'_> {
         Ok(relations)
     }
 
-    fn is_later(&self, entry: &Entry) -> bool {
+    fn is_later(&self, entry: &Entry, record: &Record, records: &Records) -> bool {
         let (Position { routing, batch, .. }, index) = (self.position, entry.index());
-        routing.is_some_and(|routing| index > routing.after)
+        routing.is_some_and(|routing| is_unknown_to((record, routing.after), entry, records))
             && batch.is_none_or(|batch| !self.batched.contains(&(batch, index)))
     }
+}
+
+/// Whether a record is news to a call that has seen the indices up to `after`. One that has fired may get its index at
+/// any time, so it counts from its arming.
+pub(super) fn is_unknown_to(
+    (call, after): (&Record, u64),
+    entry: &Entry,
+    records: &Records,
+) -> bool {
+    let armed_at = || {
+        let is_call = call.fuse.is_none() && !call.is_remainder;
+        (is_call && entry.was_armed && entry.is_wanted()).then_some(())?;
+        let fired = records.get(slot_of_kin(entry, call, &records.catalog)?).ok()?;
+        Some(fired.fuse.as_ref()?.call_index)
+    };
+    entry.index() > after && armed_at().is_none_or(|index| index > after)
 }
 
 /// Gives a record a higher timestamp than those that share a txid or a coin with it. A status and a

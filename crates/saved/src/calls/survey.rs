@@ -149,7 +149,7 @@ impl Survey {
             let (entry, rival) = (&catalog[slot], records.get(slot)?);
             let outbids =
                 |rung: u8| Some(margin_sat(record, (&rival, rung.into()), value_sat)? > 0);
-            match (outbids(0), is_later(entry) && !knew_arming_of(record, &rival)) {
+            match (outbids(0), is_later(entry)) {
                 (None, _) | (Some(false), true) => {}
                 (Some(true), true) => self.spares.push(slot),
                 (Some(ends), false) => {
@@ -221,12 +221,6 @@ impl Survey {
         self.ends.extend(ends.into_iter().filter(|slot| is_live(&records.catalog[*slot])));
         Ok(())
     }
-}
-
-/// Whether a call to a group came after the arming of a fired record. Its firing may reach the log at any time.
-fn knew_arming_of(call: &Record, fired: &Record) -> bool {
-    let after = call.after.filter(|_| call.fuse.is_none() && !call.is_remainder);
-    after.zip(fired.fuse.as_ref()).is_some_and(|(after, fuse)| fuse.call_index <= after)
 }
 
 /// Whether no client has been told of this logged record, so that another call may take effect before or after it.

@@ -89,3 +89,26 @@ fn a_bump_is_void_until_its_router_has_heard_of_the_arming() {
     group.run_ms(5_000);
     assert_eq!(group.shown(&[bump]), Some(0));
 }
+
+#[test]
+fn a_call_that_knew_of_an_arming_knows_of_its_firing() {
+    for is_submitted_too in [false, true] {
+        let (mut group, cheat) = (Group::new(28), spend(Utxo::genesis(1), 500));
+        let (justice, leader) = (spend(Utxo::of(&cheat, 0), 5_000), group.roles()[0]);
+        group.arm(Arming {
+            txs: vec![justice.clone()],
+            ladder: None,
+            funding: None,
+            rung_is_goal: false,
+        });
+        let routing = Routing { after: group.rig.node(leader).committed(), is_parked: false };
+        assert!(group.submit(&cheat));
+        group.run_ms(2_000);
+        let submission = is_submitted_too.then(|| package(&justice));
+        for call in submission.into_iter().chain([Call::Abandon(justice.txid())]) {
+            let routed = Call::Routed(routing, call.into());
+            group.call_leader(Call::Batched(ferro_node::BatchId(1), routed.into()));
+        }
+        assert_eq!(group.state(leader, &justice), None, "{is_submitted_too}");
+    }
+}

@@ -16,7 +16,7 @@ use super::{BYTES_PER_NOTE, log};
 use crate::calls::apply::{Added, add, admit, offer_added, progress_before};
 use crate::calls::draft::{PendingRecord, Then, keep_ancestors};
 use crate::calls::effects::Save;
-use crate::calls::horizon::{Lateness, Position, rise_above_kin};
+use crate::calls::horizon::{Lateness, Position, is_unknown_to, rise_above_kin};
 use crate::calls::relations::Handle;
 use crate::calls::request::{ImportOutcome, Request};
 use crate::calls::stop::Stop;
@@ -366,7 +366,8 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     let Some(after) = record.after else {
         return rule_own(body, RecordState::default(), reconciler, cx);
     };
-    let mut survey = Survey::of(record, &|entry| entry.index() > after, reconciler, cx)?;
+    let is_later = |entry: &Entry| is_unknown_to((record, after), entry, records);
+    let mut survey = Survey::of(record, &is_later, reconciler, cx)?;
     // Two calls in doubt may take effect in either order, and the dearer is most likely the other's bump.
     let may_end = |slot: &mut RecordSlot| is_in_doubt(&records.catalog[*slot], reconciler, cx);
     survey.ends.extend(survey.spares.extract_if(.., may_end));
