@@ -1,8 +1,9 @@
 """A batch behaves as if its calls were made in order."""
 import time
 
+from batch_model import differences, network
 from connectors_cases import SMALL_POOL, crowd
-from groups_cases import Group, fee_at, hexes, is_success, rungs_of, state
+from groups_cases import Group, fee_at, hexes, is_success, point, rungs_of, state
 from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
 from remainder_cases import ready, restart, saved
 from storage_cases import pair
@@ -137,6 +138,79 @@ def ladder_that_was_armed_through_another_gateway_does_not_outbid_its_bump():
     need(set(fees(0.5)) == {3_000}, "the control paid a rung")
     paid = fees(0)
     promise(set(paid) == {3_000}, f"eight bumps of 3000 sat were acknowledged, and the builder holds {paid}")
+
+
+def abandon_after_firings(node, delay):
+    """Fires 30 justices, one at a time, and abandons each after `delay`. Returns the errors, and how many stay saved."""
+    errors, justices = [], []
+    for n in range(30):
+        cheat = Tx([coin(n)], 1_000)
+        justices.append(justice := Tx([cheat.out(0)], 1_000))
+        need(node.armpackage([justice.hex])["package_msg"] == "success", "the justice was refused")
+        time.sleep(0.02), node.accept(cheat), time.sleep(delay)
+        errors += [it["error"]["code"] for it in node.batch([("abandonpackage", justice.txid)]) if it.get("error")]
+    time.sleep(1)
+    return errors, sum(state(node, tx) != -5 for tx in justices)
+
+
+@case
+def a_sound_group_abandons_a_justice_that_has_just_fired():
+    def fate(layout, delay):
+        with network(layout) as side:
+            return abandon_after_firings(side.server, delay)
+    need((got := (fate("relay", 0.01), fate("group", 0.4))) == (([], 0), ([], 0)), f"control: {got}")
+    errors, saved = fate("group", 0.01)
+    promise(not errors and not saved, f"with no fault, {len(errors)} of 30 abandonments got {set(errors)}, and {saved} justices stay saved")
+
+
+@case
+def batch_arms_a_ladder_again_and_again():
+    """The last terms count. They are those of the first call, which the second had changed."""
+    with network("group") as side:
+        funding, rungs = point(coin(0)), hexes(rungs_of(Tx([coin(0)], 1_000).out(0)))
+        for is_batch, check in (False, need), (True, promise):
+            said = call_all(side.server, [("armladder", [], rungs, blocks, funding) for blocks in (50, 90, 50)], is_batch)
+            blocks = [it["blocks"] for it in side.server.listarmed(funding)["armed"]]
+            check(all(map(is_success, said)) and blocks == [50], f"the calls got {said}, and the ladder has {blocks} blocks")
+            side.server.abandonarmed(funding)
+
+
+@case
+def batch_of_related_calls_keeps_its_order_in_a_wide_group():
+    """Each commit takes 30 ms. Every second call is a bump that falls short."""
+    def verdicts(is_batch):
+        with Group(delay=0.015) as group:
+            group.settled()
+            txs = [Tx([coin(0)], fee) for n in range(1, 13) for fee in (2_000 * n, 2_000 * n + 10)]
+            calls = [("submitpackage", [tx.hex], 0) for tx in txs]
+            return [it["package_msg"] if isinstance(it, dict) else it for it in call_all(group.gateway, calls, is_batch)]
+    need(-20 not in (singly := verdicts(False)), f"the control got {singly}")
+    promise((batched := verdicts(True)) == singly, f"singly the calls got {singly}, and in a batch {batched}")
+
+
+def agree(layout, seeds):
+    found = next(differences(layout, seeds), None)
+    promise(not found, found)
+
+
+@case
+def random_batches_are_as_single_calls_at_a_full_relay():
+    agree("full-relay", range(40))
+
+
+@case
+def random_batches_are_as_single_calls_at_a_relay_with_room():
+    agree("relay", range(40))
+
+
+@case
+def random_batches_are_as_single_calls_in_a_full_group():
+    agree("full-group", range(20))
+
+
+@case
+def random_batches_are_as_single_calls_in_a_group_with_room():
+    agree("group", range(20))
 
 
 if __name__ == "__main__":

@@ -75,7 +75,8 @@ class Wire:
 class Group:
     """`with Group() as group:` runs a builder, the members and a gateway. Every link goes through a `Wire`."""
 
-    def __init__(self, size=3, delay=0.0, settings=""):
+    def __init__(self, size=3, delay=0.0, settings="", gateway_settings=""):
+        self.gateway_settings = gateway_settings
         self.net = Net(builders=1, relays=size)
         (self.builder, *self.members), self.settings = self.net.nodes, settings
         self.wires = {(a, b): Wire(b, b.port, delay) for a in self.members for b in self.members if a is not b}
@@ -100,7 +101,7 @@ class Group:
     def new_gateway(self):
         gateway = Node(self.net, f"gateway-{len(self.net.nodes)}")
         self.net.nodes.append(gateway)
-        text = f'listen = "127.0.0.1:{gateway.rpc_port}"\nauth = "user:password"\ncopies = 2\n'
+        text = f'listen = "127.0.0.1:{gateway.rpc_port}"\nauth = "user:password"\ncopies = 2\n{self.gateway_settings}'
         for member in self.members:
             self.wires[gateway, member] = wire = Wire(member, member.rpc_port)
             text += f'[[nodes]]\nrpc = "http://127.0.0.1:{wire.port}"\nauth = "user:password"\n'
