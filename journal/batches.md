@@ -38,6 +38,8 @@ One answer is left open. An armed record that a bump has ended leaves its table 
 | [A fresh firing voids its abandonment](bugs/group-does-not-abandon-a-fresh-firing.md) | 6 of the first 60 seeds in a group |
 | [Abandonments of armed records](bugs/abandonment-of-an-armed-record-misjudges-its-batch.md) | 3 of the first 60 at a full relay, and seed 1 with room |
 | [Parking reorders a slow batch](bugs/parking-reorders-a-slow-batch.md) | Seeds 101, 110 and 119, only on busy cores |
+| [A child's record brings back a bumped payment](bugs/childs-record-brings-back-a-bumped-payment.md) | Seed 78 at a full relay, and 1011 in a full group |
+| [An arming passes a void one](bugs/arming-passes-a-void-one-in-its-batch.md) | By reading, while the model was written |
 | [A bump through another gateway](bugs/bump-through-another-gateway-misses-the-arming.md) | By asking what else leaves `after` behind. It took eight ladders of eight to 1,024,000 sat. |
 
 ## Wrong guesses

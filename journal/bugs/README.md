@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-690 of 711 are fixed, and 13 are physical limits.
+695 of 716 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -135,6 +135,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [waiting-record-is-replaced-for-nothing](waiting-record-is-replaced-for-nothing.md) | 1 | security, broken promise | fixed |
 | [batch-brings-back-a-bumped-payment](batch-brings-back-a-bumped-payment.md) | 1 | wrong answer | fixed |
 | [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
+| [childs-record-brings-back-a-bumped-payment](childs-record-brings-back-a-bumped-payment.md) | 1 | wrong answer | fixed |
 | [copies-ended-apart-come-back-together](copies-ended-apart-come-back-together.md) | 1 | wrong answer | fixed |
 | [cut-off-node-climbs-ended-ladders](cut-off-node-climbs-ended-ladders.md) | 1 | wrong answer | fixed |
 | [cut-off-node-hears-of-no-ending](cut-off-node-hears-of-no-ending.md) | 1 | wrong answer | fixed |
@@ -519,6 +520,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [strangers-share-the-payments-line](strangers-share-the-payments-line.md) | 3 | security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | fixed |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
+| [abandonment-of-an-armed-record-misjudges-its-batch](abandonment-of-an-armed-record-misjudges-its-batch.md) | 3 | wrong answer | fixed |
 | [backup-at-a-bump-offers-the-beaten-parent](backup-at-a-bump-offers-the-beaten-parent.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
 | [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | fixed |
@@ -609,6 +611,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | fixed |
 | [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
+| [arming-passes-a-void-one-in-its-batch](arming-passes-a-void-one-in-its-batch.md) | 3 | broken promise | fixed |
 | [backup-from-before-the-upgrade-revives-a-fired-ladder](backup-from-before-the-upgrade-revives-a-fired-ladder.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |
 | [barred-package-waits-for-a-block](barred-package-waits-for-a-block.md) | 3 | broken promise | fixed |
@@ -645,6 +648,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-is-healthy-without-peers](gateway-is-healthy-without-peers.md) | 3 | broken promise | fixed |
 | [gateway-is-slow-to-see-a-reboot](gateway-is-slow-to-see-a-reboot.md) | 3 | broken promise | fixed |
 | [gossip-overtakes-a-parcel](gossip-overtakes-a-parcel.md) | 3 | broken promise | fixed |
+| [group-does-not-abandon-a-fresh-firing](group-does-not-abandon-a-fresh-firing.md) | 3 | broken promise | fixed |
 | [half-closed-call-gets-no-reply](half-closed-call-gets-no-reply.md) | 3 | broken promise | fixed |
 | [hung-source-holds-up-a-refill](hung-source-holds-up-a-refill.md) | 3 | broken promise | fixed |
 | [idle-node-shows-a-payments-source](idle-node-shows-a-payments-source.md) | 3 | broken promise | fixed |
@@ -686,6 +690,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
 | [own-pools-pin-holds-a-ladder-down](own-pools-pin-holds-a-ladder-down.md) | 3 | broken promise | fixed |
 | [parent-hides-behind-its-express-child](parent-hides-behind-its-express-child.md) | 3 | broken promise | fixed |
+| [parking-reorders-a-slow-batch](parking-reorders-a-slow-batch.md) | 3 | broken promise | fixed |
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [payment-keeps-its-old-feerate](payment-keeps-its-old-feerate.md) | 3 | broken promise | fixed |
 | [payments-are-late-on-the-small-side-of-a-split](payments-are-late-on-the-small-side-of-a-split.md) | 3 | broken promise | fixed |

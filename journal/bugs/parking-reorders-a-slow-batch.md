@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** [random batches](../batches.md)
 - **Cases:** `batch_of_related_calls_keeps_its_order_in_a_wide_group`
-- **Tests:** none
+- **Tests:** `batch_of_related_calls_keeps_its_order_in_a_wide_group`
 
 ## How it showed
 

@@ -235,7 +235,12 @@ fn family_outside(
             && outlook.unconfirmed.iter().any(has_rival);
         // It is withheld if it or an ancestor is beaten.
         let is_offered = outlook.unconfirmed.first().is_some_and(|tx| tx.txid() == txid);
-        if is_shown && is_offered && outlook.is_open() && !is_replaced {
+        if is_shown
+            && is_offered
+            && outlook.is_open()
+            && !is_replaced
+            && !reconciler.has_just_lost(&record, &outlook.unconfirmed)?
+        {
             let siblings = paying_siblings(&reconciler.records, &outlook.unconfirmed, pool, chain)?;
             let whole = || RungOutlook::of(record.txids(rung), &record, pool, chain).unconfirmed;
             let is_helped = || -> Result<bool, StorageError> {

@@ -33,14 +33,16 @@ impl Saved {
         &mut self,
         id: CallId,
         mut armed: Armed,
-        routing: Option<Routing>,
+        Sequence { routing, batch, .. }: Sequence,
         cx: &Context<'_>,
     ) {
         // One whose record cannot be read is missing for now.
         if let Ok(parents) = Parents::among(armed.awaited.clone(), &self.reconciler, cx) {
             armed.awaited = parents.missing;
         }
-        self.handle_watch(id, WatchChange::arm(armed), routing);
+        let mut change = WatchChange::arm(armed);
+        change.batch = batch;
+        self.handle_watch(id, change, routing);
     }
 
     /// Takes a block that the disk keeps the tip from, and returns the parents in it that armed records await, or that

@@ -177,9 +177,9 @@ def batch_arms_a_ladder_again_and_again():
 
 @case
 def batch_of_related_calls_keeps_its_order_in_a_wide_group():
-    """Each commit takes 30 ms. Every second call is a bump that falls short."""
+    """Each commit takes 0.16 s, and the gateway parks after a second. Every second call is a bump that falls short."""
     def verdicts(is_batch):
-        with Group(delay=0.015) as group:
+        with Group(delay=0.08, gateway_settings="patience_ms = 2000\n") as group:
             group.settled()
             txs = [Tx([coin(0)], fee) for n in range(1, 13) for fee in (2_000 * n, 2_000 * n + 10)]
             calls = [("submitpackage", [tx.hex], 0) for tx in txs]

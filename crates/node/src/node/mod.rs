@@ -368,7 +368,7 @@ impl Node {
             Call::ImportAncestor(it) => {
                 self.drive_saved(|saved, cx| saved.import_ancestor(id, it, cx))
             }
-            Call::Arm(arming) => self.handle_arming(id, arming, sequence.routing),
+            Call::Arm(arming) => self.handle_arming(id, arming, sequence),
             Call::Test { txs, max_feerate } => {
                 self.handle_test(id, Test { txs, max_feerate, submitter: sequence.submitter })
             }

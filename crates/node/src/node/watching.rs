@@ -1,10 +1,10 @@
 //! What local wallets ask the node to watch, and to keep armed.
 
-use ferro_saved::ScanContext;
+use ferro_saved::{ScanContext, Sequence};
 
 use crate::{
-    ArmedPage, ArmedQuery, Arming, CallId, Job, Node, Output, Reply, Routing, SavedReply,
-    SpendCursor, SpendPage, StorageError, WatchStats,
+    ArmedPage, ArmedQuery, Arming, CallId, Job, Node, Output, Reply, SavedReply, SpendCursor,
+    SpendPage, StorageError, WatchStats,
 };
 
 impl Node {
@@ -24,10 +24,10 @@ impl Node {
         is_in_step.then(|| self.saved.spends((cursor, limit), &self.chain, &self.pool))?
     }
 
-    pub(super) fn handle_arming(&mut self, id: CallId, arming: Arming, routing: Option<Routing>) {
+    pub(super) fn handle_arming(&mut self, id: CallId, arming: Arming, sequence: Sequence) {
         match arming.vet(&self.pool, &self.chain) {
             Ok(Ok(armed)) => {
-                self.drive_saved(|saved, cx| saved.handle_arming(id, armed, routing, cx))
+                self.drive_saved(|saved, cx| saved.handle_arming(id, armed, sequence, cx))
             }
             Ok(Err(refusal)) => self.reply(id, Reply::Saved(SavedReply::Judged(Err(refusal)))),
             Err(why) => self.reply(id, Reply::Saved(SavedReply::Ladder(Err(why)))),

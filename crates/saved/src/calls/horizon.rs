@@ -11,7 +11,6 @@ use ferro_chain::Tx;
 use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
-use super::import::slot_of_kin;
 use super::relations::{Handle, Relations};
 use super::stop::Stop;
 use super::survey::Survey;
@@ -217,8 +216,9 @@ pub(super) fn is_unknown_to(
     let armed_at = || {
         let is_call = call.fuse.is_none() && !call.is_remainder;
         (is_call && entry.was_armed && entry.is_wanted()).then_some(())?;
-        let fired = records.get(slot_of_kin(entry, call, &records.catalog)?).ok()?;
-        Some(fired.fuse.as_ref()?.call_index)
+        let mut kin = call.subjects().flat_map(|subject| records.catalog.find(subject));
+        let (slot, _) = kin.find(|(_, other)| other.serial == entry.serial)?;
+        Some(records.get(slot).ok()?.fuse.as_ref()?.call_index)
     };
     entry.index() > after && armed_at().is_none_or(|index| index > after)
 }

@@ -173,6 +173,10 @@ impl<T> CallQueue<T> {
         self.halted.get(&self.places[&ticket].batch?).copied()
     }
 
+    pub(super) fn is_halted(&self, batch: BatchId) -> bool {
+        self.halted.contains_key(&batch)
+    }
+
     /// Keeps a call that has started until it is the first of its batch.
     pub(super) fn hold(&mut self, ticket: Ticket, call: T) {
         self.places.get_mut(&ticket).expect("it has a place").call = Some(call);

@@ -52,6 +52,21 @@ impl Reconciler {
         records.cache.replace(*slot, &record);
         Ok(Judged { slot: *slot, outlook: Outlook::of(&record, cx.pool, cx.chain), record })
     }
+
+    /// Whether a bump has beaten one of these ancestors, and the record has yet to be reconciled and note that.
+    pub(crate) fn has_just_lost(&self, record: &Record, txs: &[Tx]) -> Result<bool, StorageError> {
+        if self.records.catalog.stats().abandoned == 0 {
+            return Ok(false);
+        }
+        for ancestor in record.ancestors.iter().filter(|tx| txs.contains(tx)) {
+            if is_beaten(ancestor, record, &self.records)?
+                && !is_saved_again(ancestor, record, &self.records)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
 }
 
 /// Whether a later call than that of `descendant` has double-spent `tx`, and every record that last had `tx` as

@@ -239,7 +239,7 @@ impl Changes {
     fn draft(
         &mut self,
         state: (&Table, &Removals, &Records),
-        (line, now): (&Calls, Timestamp),
+        (line, now): (&mut Calls, Timestamp),
         cx: &Context<'_>,
     ) -> (Entry, Vec<Waiting>) {
         let mut draft = PendingEntry::new(state, (now, self.fresh_id), cx);
@@ -248,17 +248,25 @@ impl Changes {
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
         {
             let arming = call.change.next_item().and_then(|item| item.armed()).zip(call.after);
-            if call.change.source == Source::Call
-                && arming.is_some_and(|(armed, after)| is_overtaken(armed, after, line, state.2))
-            {
-                let void = Reply::Void { committed: draft.entry.judged_at, has_ended: true };
-                self.replies.extend(call.fail(void));
-                continue;
-            }
+            let is_late = call.change.source == Source::Call
+                && arming.is_some_and(|(armed, after)| is_overtaken(armed, after, line, state.2));
             let quota = (!call.is_begun && call.id.is_some()).then_some(self.quota);
-            match draft.add(&mut call.change, call.after, quota) {
+            let (batch, committed) = (call.change.batch, draft.entry.judged_at);
+            let outcome = if batch.is_some_and(|batch| line.is_halted(batch)) {
+                Err(Reply::NotLeader.into())
+            } else if is_late {
+                Err(Reply::Void { committed, has_ended: true }.into())
+            } else {
+                draft.add(&mut call.change, call.after, quota)
+            };
+            match outcome {
                 Ok(()) => calls.push(call),
-                Err(reply) => self.replies.extend(call.fail(*reply)),
+                Err(reply) => {
+                    if let (Reply::Void { .. }, Some(batch)) = (&*reply, batch) {
+                        line.halt_batch(batch);
+                    }
+                    self.replies.extend(call.fail(*reply));
+                }
             }
         }
         (draft.entry, calls)

@@ -9,7 +9,7 @@ use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
 use crate::fork::{Fork, Lift};
 use crate::record::Premise;
-use crate::{Ending, ImportOutcome, Timestamp};
+use crate::{BatchId, Ending, ImportOutcome, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
 pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
@@ -21,6 +21,8 @@ pub struct WatchChange {
     /// Each row that it has ended by its txid, or by its channel before it fired: a txid of it, and its premise.
     pub(super) disarmed: Vec<(Txid, Option<Premise>)>,
     pub(super) source: Source,
+    /// The calls of one batch take no effect behind one that is void.
+    pub(crate) batch: Option<BatchId>,
     pub(crate) fork: Fork,
     /// For the tombstone that is next: where its channel's rows go on, and the latest stamp that it has ended.
     pub(super) progress: (Slot, Timestamp),
@@ -125,7 +127,15 @@ impl WatchChange {
 
     pub(super) fn of(source: Source, steps: impl IntoIterator<Item = Step>) -> Self {
         let (steps, (disarmed, progress)) = (steps.into_iter().collect(), Default::default());
-        Self { steps, disarmed, source, fork: Fork::NONE, progress, outcome: ImportOutcome::Known }
+        Self {
+            steps,
+            disarmed,
+            source,
+            batch: None,
+            fork: Fork::NONE,
+            progress,
+            outcome: ImportOutcome::Known,
+        }
     }
 
     pub(crate) fn is_of_channel(&self) -> bool {

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use ferro_chain::{OutPoint, Tx, Txid};
 
+use crate::BatchId;
 use crate::calls::Calls;
 use crate::record::Record;
 
@@ -33,6 +34,11 @@ impl Armings {
 }
 
 impl Calls {
+    /// Whether an earlier call of an arming's batch must be sent again.
+    pub(crate) fn is_halted(&self, batch: BatchId) -> bool {
+        self.line.is_halted(batch)
+    }
+
     /// This leader has proposed an arming, whose transactions spend from these missing parents or else these coins.
     pub(crate) fn note_arming(
         &mut self,

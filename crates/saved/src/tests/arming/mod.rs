@@ -78,7 +78,7 @@ impl Rig {
 
     fn arm(&mut self, arming: Arming) {
         let armed = arming.vet(&self.pool, &self.chain).unwrap().unwrap();
-        self.with(|saved, cx| saved.handle_arming(CallId(0), armed, None, cx));
+        self.with(|saved, cx| saved.handle_arming(CallId(0), armed, Sequence::default(), cx));
         let reply = self.reply(CallId(0));
         assert!(matches!(reply, Reply::Watching(Ok(_))), "{reply:?}");
         self.finish();

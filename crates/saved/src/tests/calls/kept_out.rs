@@ -125,3 +125,18 @@ fn calls_around_a_kept_out_payment_are_judged_as_if_each_were_answered_first() {
         }
     }
 }
+
+#[test]
+fn a_beaten_parent_does_not_come_back_through_the_record_of_its_child() {
+    let old = spend(&[coin(0)], 1_000).outputs(2).build();
+    let child = |vout, fee_sat| lone(&spend(&[Utxo::of(&old, vout)], fee_sat).build());
+    let mut rig = Rig::new(Limits::default()).into_relay(true);
+    for call in [lone(&old), child(0, 500)] {
+        assert!(rig.answer(call).refusal().is_none());
+    }
+    let calls = [lone(&spend(&[coin(0)], 2_000).build()), child(1, 6_000)];
+    let sequence = Sequence { batch: Some(BatchId(1)), ..Sequence::default() };
+    let ids = calls.map(|call| rig.call_in(sequence.clone(), call));
+    let reasons = ids.map(|id| rig.reply(id).refusal().map(|refusal| refusal.reason));
+    assert_eq!(reasons, [None, Some(ferro_pool::Reason::MissingInputs)]);
+}
