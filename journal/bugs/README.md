@@ -8,12 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-695 of 716 are fixed, and 13 are physical limits.
+696 of 716 are fixed, and 13 are physical limits.
 
 ## Open
 
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
-- If an old channel closes in a block that a pruning node skips by a snapshot, that channel's packages stay `unknown` and its armed records never end. Abandon them, or keep every block. ([Details](snapshot-hides-a-missed-close.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
@@ -485,7 +484,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
 | [small-number-record-is-never-offered](small-number-record-is-never-offered.md) | 2 | broken promise | fixed |
-| [snapshot-hides-a-missed-close](snapshot-hides-a-missed-close.md) | 2 | broken promise | **open** |
+| [snapshot-hides-a-missed-close](snapshot-hides-a-missed-close.md) | 2 | broken promise | fixed |
 | [squeezed-builder-recovers-slowly](squeezed-builder-recovers-slowly.md) | 2 | broken promise | fixed |
 | [starting-node-withholds-fired-justices](starting-node-withholds-fired-justices.md) | 2 | broken promise | fixed |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | fixed |

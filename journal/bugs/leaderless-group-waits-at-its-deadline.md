@@ -19,4 +19,4 @@ In `group` 92009, all three members gave a status on that block with rung 2 of 4
 
 A block may be the first sign that an outage is over. So a member that has lost its group first listens for the others, which may have ended the ladder.
 
-The wait was left in. Without it, [a returning member pays the top rung of an ended ladder](returning-member-pays-an-ended-ladder.md), and that loses money. A member that already hears all the others could skip it. That has not been tried.
+The wait was left in. Without it, [a returning member pays the top rung of an ended ladder](returning-member-pays-an-ended-ladder.md), and that loses money. A member that hears all the others could skip it, but that was not built, for two reasons found by reading. It does nothing for a sole survivor, which is the test's form and the usual one. And a link that comes back first delivers greetings from before its outage, so hearing everybody is no proof that nothing was missed. That would take a question and its answer, to gain under 0.5 s of two blocks.

@@ -5,7 +5,7 @@
 - **Kind:** wrong answer
 - **Found by:** the independent check of a record against the promises
 - **Cases:** `a_returning_member_tells_no_end_of_a_fired_justice`
-- **Tests:** `the_end_of_a_second_arming_is_not_told_of_a_conflicted_record`
+- **Tests:** `the_end_of_a_second_arming_is_not_told_of_a_conflicted_record`, `a_returning_member_tells_no_end_of_a_justice_that_the_log_keeps`
 
 ## How it showed
 
@@ -20,6 +20,8 @@ The end of an armed row was told unless this member had marked the row as fired.
 ## Fix
 
 The end of a row is told only if its package does not go on as an ordinary record (`crates/saved/src/watch/ended.rs`). The mark now only spares a second event for a record that has told its own end.
+
+A test written afterwards found a third way. A member that is away fires a second arming, and parks its own copy beside the log's record. The end of that copy is no longer told while the log's goes on.
 
 ## Cost
 

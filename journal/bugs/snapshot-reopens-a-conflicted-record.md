@@ -25,7 +25,7 @@ A transaction also counts as confirmed if a descendant in its record is.
 
 A snapshot could instead keep whatever was spent lately. But it holds no heights of spends, and builders of two releases would then sign different snapshots.
 
-[A close that the node never saw](snapshot-hides-a-missed-close.md) is still open.
+[A close that the node never saw](snapshot-hides-a-missed-close.md) took a stored note.
 
 `gettxspendingprevout` was suspected of giving -1 for a spend in a block that the node keeps. It does not: a pruning node keeps only blocks above its snapshot, and the snapshot has every coin that they spend. The third case shows that, and passed before the fix too.
 

@@ -42,6 +42,12 @@ pub trait ChainView {
         true
     }
 
+    /// The highest block whose fully spent transactions a snapshot has left out. `None` if it lacks none, or if its
+    /// coins are damaged, so that the absence of one proves nothing.
+    fn forgotten_height(&self) -> Option<u32> {
+        None
+    }
+
     /// The hash of the block at `height`, unless that is above the tip.
     fn hash_at(&self, height: u32) -> Option<BlockHash>;
 

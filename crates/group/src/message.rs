@@ -53,6 +53,8 @@ pub(crate) enum Message {
     Acting,
     /// The sender is later than 5c6418f6. It opens each link, in the form of a note that is one zero.
     Upgraded,
+    /// The sender is later than f7429a71. It follows that, in the form of a note that is a zero and a one.
+    Current,
 }
 
 /// Says where a member stands. It opens a session, and is the question and the answer of recovery.
@@ -135,6 +137,7 @@ impl Message {
             Self::Claim => bytes.u8(6),
             Self::Acting => write_blob(bytes.u8(4), &[]),
             Self::Upgraded => write_blob(bytes.u8(4), &[0]),
+            Self::Current => write_blob(bytes.u8(4), &[0, 1]),
         };
         bytes
     }
@@ -164,6 +167,7 @@ impl Message {
             4 => match read_blob(&mut reader)? {
                 note if note.is_empty() => Self::Acting,
                 note if *note == [0] => Self::Upgraded,
+                note if *note == [0, 1] => Self::Current,
                 note => Self::Note(note),
             },
             5 => {

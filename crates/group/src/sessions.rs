@@ -56,8 +56,11 @@ pub(crate) struct Other {
     /// Whether its last greeting came on a link that did not open with [`Message::Upgraded`].
     pub is_old_release: bool,
     is_link_upgraded: bool,
-    /// Whether that message has yet to be sent to it.
-    needs_opening: bool,
+    /// The same for [`Message::Current`].
+    pub is_earlier_release: bool,
+    is_link_current: bool,
+    /// Those of the two that have yet to be sent to it, from the last to the first.
+    opening: Vec<Message>,
     /// When it last had applied every commit, or more than before.
     kept_up_at: Moment,
     refused_run: u64,
@@ -97,7 +100,9 @@ impl Sessions {
             stranger_until: Moment::START,
             is_old_release: false,
             is_link_upgraded: true,
-            needs_opening: false,
+            is_earlier_release: false,
+            is_link_current: true,
+            opening: Vec::new(),
             kept_up_at: Moment::START,
             refused_run: 0,
             best_last: Position::default(),
@@ -196,6 +201,7 @@ impl Sessions {
                 || old.is_none_or(|old| old.report.applied != hello.report.applied),
         };
         (other.heard_until, other.is_old_release) = (now + SILENT_AFTER, !other.is_link_upgraded);
+        other.is_earlier_release = !other.is_link_current;
         other.best_last = other.best_last.max(hello.report.last);
         other.answer = (hello.your_run == self.run).then_some(hello.report);
         if changes.has_restarted {
@@ -232,7 +238,10 @@ impl Sessions {
     }
 
     pub fn handle_link_up(&mut self, id: NodeId) {
-        self.change(id, |other| (other.is_link_upgraded, other.needs_opening) = (false, true));
+        self.change(id, |other| {
+            (other.is_link_upgraded, other.is_link_current) = (false, false);
+            other.opening = vec![Message::Current, Message::Upgraded];
+        });
         self.greet(id);
     }
 
@@ -240,10 +249,12 @@ impl Sessions {
         self.change(id, |other| other.is_link_upgraded = true);
     }
 
+    pub fn handle_current(&mut self, id: NodeId) {
+        self.change(id, |other| other.is_link_current = true);
+    }
+
     pub fn poll_opening(&mut self) -> Option<(NodeId, Message)> {
-        let other = self.others.iter_mut().find(|other| other.needs_opening)?;
-        other.needs_opening = false;
-        Some((other.id, Message::Upgraded))
+        self.others.iter_mut().find_map(|other| Some((other.id, other.opening.pop()?)))
     }
 
     pub fn handle_link_down(&mut self, id: NodeId) {

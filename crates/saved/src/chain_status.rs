@@ -7,6 +7,7 @@ use ferro_pool::{Pool, Reason, Refusal};
 use smallvec::SmallVec;
 
 use super::ancestors::parents;
+use super::disk::sightings::Sightings;
 use super::record::{Premise, Record};
 
 /// What the chain has made of a whole record.
@@ -16,7 +17,8 @@ pub(super) enum ChainStatus {
     Open,
     /// The last member of this rung confirmed at this height.
     Confirmed { rung: usize, height: u32 },
-    /// Every rung, or an ancestor of it, has a conflict in the chain.
+    /// Every rung, or an ancestor of it, has a conflict in the chain, or has lost a coin to an
+    /// [unknown spender](Outlook::forgotten_parent).
     Conflicted,
 }
 
@@ -41,6 +43,8 @@ pub(super) struct RungOutlook {
     pub(super) unknown_parents: Vec<Txid>,
     /// The coins that it needs, and that are not in the pool either. The chain may conflict with it unseen.
     missing_coins: Vec<OutPoint>,
+    /// The parent of a lost coin, if a snapshot may have left out this rung itself as its spender.
+    forgotten: Option<Txid>,
     /// The height of its last member, if all are confirmed.
     confirmed_height: Option<u32>,
 }
@@ -85,6 +89,7 @@ impl Outlook {
         let rung = |rung| {
             RungOutlook::knowing(record.txids(rung), &txs, height_of, pool, chain)
                 .resting_on(record.premise.as_deref().filter(|_| txs.0.is_empty()), chain)
+                .after_snapshot(record.sightings.as_deref(), chain)
                 .withholding(&record.beaten, pool)
         };
         Self { rungs: (0..record.rung_count()).map(rung).collect() }
@@ -125,6 +130,12 @@ impl Outlook {
         open.all(|rung| !rung.missing_coins.is_empty()).then_some(coin.txid)
     }
 
+    /// For a conflicted record, the parent of a coin that the record itself may have spent, in a block that a snapshot
+    /// has left out. It can confirm no more, but may have.
+    pub(super) fn forgotten_parent(&self) -> Option<Txid> {
+        self.rungs.iter().find_map(|rung| rung.forgotten)
+    }
+
     /// A conflict stands for as long as the block in which it was seen, though a snapshot has left out the
     /// transaction whose coin it took. `has_seen_conflict` says whether the chain has such a block.
     pub(super) fn recalling(
@@ -132,8 +143,9 @@ impl Outlook {
         has_seen_conflict: impl FnOnce() -> bool,
         chain: &dyn ChainView,
     ) -> Self {
-        if self.missing_ancestor().is_some() && has_seen_conflict() {
-            for RungOutlook { lost_coins, missing_coins, .. } in &mut self.rungs {
+        if self.missing_ancestor().or(self.forgotten_parent()).is_some() && has_seen_conflict() {
+            for RungOutlook { lost_coins, missing_coins, forgotten, .. } in &mut self.rungs {
+                *forgotten = None;
                 if lost_coins.is_empty() {
                     lost_coins
                         .extend(missing_coins.extract_if(.., |it| !chain.knows_spender_of(it)));
@@ -216,9 +228,27 @@ impl RungOutlook {
         let is_unmet =
             |it: &&Premise| chain.coin(&it.coin).is_none() && !is_in_chain(&it.spender, chain);
         match premise.filter(is_unmet) {
-            Some(it) if is_spent(&it.coin, chain) => self.lost_coins.push(it.coin),
+            Some(it) if is_spent(&it.coin, None, chain) => self.lost_coins.push(it.coin),
             Some(it) => self.missing_coins.push(it.coin),
             None => {}
+        }
+        self
+    }
+
+    /// A missing coin that the chain is known to have had was spent in a block that a snapshot has skipped.
+    fn after_snapshot(mut self, sightings: Option<&Sightings>, chain: &dyn ChainView) -> Self {
+        let is_in_doubt = self.is_open() && !self.missing_coins.is_empty();
+        let Some(forgotten_height) = chain.forgotten_height().filter(|_| is_in_doubt) else {
+            return self;
+        };
+        let sighted = sightings.map(|sightings| sightings.in_chain(chain));
+        let is_sighted = |coin: &OutPoint| sighted.as_ref().is_some_and(|sighted| sighted(coin));
+        let was_there = |coin: &mut OutPoint| is_sighted(coin) || is_in_chain(&coin.txid, chain);
+        self.lost_coins.extend(self.missing_coins.extract_if(.., was_there));
+        // The snapshot has every transaction that has confirmed since.
+        let is_recent = sightings.is_some_and(|it| it.tip_height >= forgotten_height);
+        if !(is_recent && self.lost_coins.iter().any(is_sighted)) {
+            self.forgotten = self.lost_coins.first().map(|coin| coin.txid);
         }
         self
     }
@@ -276,8 +306,30 @@ fn without_forgotten<'a>(mut unknown: Vec<Tx>, family: impl Iterator<Item = &'a 
 }
 
 /// Whether the chain has had this coin, and is known to have spent it.
-pub(super) fn is_spent(coin: &OutPoint, chain: &dyn ChainView) -> bool {
-    chain.coin(coin).is_none() && is_in_chain(&coin.txid, chain) && chain.knows_spender_of(coin)
+pub(super) fn is_spent(
+    coin: &OutPoint,
+    sightings: Option<&Sightings>,
+    chain: &dyn ChainView,
+) -> bool {
+    let is_sighted = || sightings.is_some_and(|sightings| sightings.in_chain(chain)(coin));
+    chain.coin(coin).is_none()
+        && match chain.forgotten_height() {
+            Some(_) => is_in_chain(&coin.txid, chain) || is_sighted(),
+            None => is_in_chain(&coin.txid, chain) && chain.knows_spender_of(coin),
+        }
+}
+
+/// Notes the coins that a record has in the chain now.
+pub(super) fn sightings_of(
+    record: &Record,
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> Option<Box<Sightings>> {
+    let txs = TxIndex::of(record);
+    let may_be_in_chain = |coin: &OutPoint| {
+        txs.find(&coin.txid).is_none_or(|parent| !is_plainly_unconfirmed(parent, &txs, pool, chain))
+    };
+    Sightings::of(record.all_txs().flat_map(Tx::outpoints).filter(may_be_in_chain), chain)
 }
 
 fn is_in_chain(txid: &Txid, chain: &dyn ChainView) -> bool {

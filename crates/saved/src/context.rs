@@ -92,6 +92,11 @@ impl ClientPackage {
 }
 
 impl Context<'_> {
+    /// Whether a new record may note its coins' sightings. A member of f7429a71 would stop at it.
+    pub(crate) fn keeps_sightings(&self) -> bool {
+        self.log.as_deref().is_none_or(|log| log.is_upgraded())
+    }
+
     /// Judges a client's package, with a quote if it is refused, and changes nothing.
     pub(super) fn test_package(
         &mut self,

@@ -40,6 +40,11 @@ pub trait Log {
         false
     }
 
+    /// Whether no member is known to be of f7429a71 or earlier.
+    fn is_upgraded(&self) -> bool {
+        true
+    }
+
     /// Whether no member has records of its own that the log has yet to adopt.
     fn is_complete(&self) -> bool;
 

@@ -10,6 +10,7 @@ use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
 use smallvec::{SmallVec, smallvec};
 
+use super::disk::sightings::Sightings;
 use super::ladder::goal::Goal;
 use super::reached::Reached;
 use super::seen::Seen;
@@ -88,6 +89,8 @@ pub(super) struct Record {
     pub(super) fuse: Option<Box<Fuse>>,
     /// For the abandonment of an armed record, of which it has no transaction.
     pub(super) premise: Option<Box<Premise>>,
+    /// Which of its coins the chain had. An earlier release noted none.
+    pub(super) sightings: Option<Box<Sightings>>,
     /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
     pub(super) priority: Priority,
     /// Whether this node has checked every witness in it, or taken it from a block.
@@ -252,6 +255,7 @@ impl Record {
             whole: None,
             fuse: None,
             premise: None,
+            sightings: None,
             priority: Priority::default(),
             is_verified: false,
         }

@@ -60,7 +60,7 @@ pub enum PackageState {
     Pooled,
     /// It was displaced or evicted, or is not yet valid again.
     Waiting,
-    /// It is waiting or conflicted. The node lacks the ancestor that would tell which.
+    /// The node lacks the ancestor that would tell its state.
     Unknown,
     /// All of it is in the chain.
     Confirmed,
@@ -94,7 +94,9 @@ impl PackageState {
 
     fn from_parts(state: State, lacks_ancestor: bool) -> Self {
         match state {
-            State::Unjudged | State::Waiting if lacks_ancestor => Self::Unknown,
+            State::Unjudged | State::Waiting | State::Conflicted { .. } if lacks_ancestor => {
+                Self::Unknown
+            }
             State::Unjudged | State::Waiting => Self::Waiting,
             State::Pooled => Self::Pooled,
             State::Confirmed { .. } => Self::Confirmed,
@@ -124,7 +126,8 @@ pub(super) fn status(
 ) -> Result<Option<LocalStatus>, StorageError> {
     let Some(judged) = latest(reconciler, txid, cx)? else { return Ok(None) };
     let (slot, record) = (judged.slot, judged.record.clone());
-    let (mut refusal, mut own_refusal, mut missing) = (None, None, None);
+    let (mut refusal, mut own_refusal, mut missing) =
+        (None, None, judged.outlook.forgotten_parent());
     let (mut state, mut is_dormant) = (reconciler.records.catalog[slot].state, false);
     if state.settled_height().is_none() {
         missing = judged.outlook.missing_ancestor();

@@ -40,6 +40,7 @@ impl Saved {
         if let Ok(parents) = Parents::among(armed.awaited.clone(), &self.reconciler, cx) {
             armed.awaited = parents.missing;
         }
+        armed.sightings.take_if(|_| !cx.keeps_sightings());
         let mut change = WatchChange::arm(armed);
         change.batch = batch;
         self.handle_watch(id, change, routing);

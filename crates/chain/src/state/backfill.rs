@@ -143,6 +143,10 @@ impl Chain {
         is_given_up.then_some(if self.is_pruning() { 1 } else { last })
     }
 
+    pub(super) fn last_forgotten_height(&self) -> Option<u32> {
+        self.has_forgotten().then(|| self.backfill.skipped.end - 1 - REMEMBERED_BLOCKS)
+    }
+
     pub(super) fn may_have_forgotten_spender(&self, outpoint: &OutPoint) -> bool {
         let Range { start, end } = self.backfill.skipped;
         // Of a block that is still skipped, the store has only the outputs that the snapshot had as unspent.

@@ -470,6 +470,10 @@ impl ChainView for Chain {
         !self.may_have_forgotten_spender(outpoint) && !self.has_damaged_coins()
     }
 
+    fn forgotten_height(&self) -> Option<u32> {
+        self.last_forgotten_height().filter(|_| !self.has_damaged_coins())
+    }
+
     fn ahead(&self) -> Option<Box<dyn ChainView + '_>> {
         Some(Box::new(self.skimmed()?))
     }

@@ -17,6 +17,7 @@ impl Member {
         match Message::decode(bytes)? {
             Message::Hello(hello) => self.handle_hello(from, *hello),
             Message::Upgraded => self.sessions.handle_upgraded(from),
+            Message::Current => self.sessions.handle_current(from),
             _ if !is_greeted => {}
             Message::Raft { epoch, echo, message } => {
                 let is_current = self.sessions.is_current(from, epoch, echo);

@@ -19,7 +19,12 @@ impl Member {
             && self.sessions.others.iter().any(|other| other.is_old_release)
     }
 
-    /// Such a member that is as good a judge, and has not stopped at an earlier leader's entry.
+    /// Whether no member is known to be of f7429a71 or earlier.
+    pub fn is_upgraded(&self) -> bool {
+        self.sessions.others.iter().all(|other| !other.is_earlier_release)
+    }
+
+    /// A member of 5c6418f6 that is as good a judge, and has not stopped at an earlier leader's entry.
     pub(super) fn old_successor(&self) -> Option<NodeId> {
         let mut old = self.sessions.others.iter().filter(|other| other.is_old_release);
         let found = old.find(|other| {

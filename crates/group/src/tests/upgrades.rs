@@ -24,6 +24,14 @@ fn a_later_member_gives_the_lead_back_to_an_old_one_unless_that_stays_away() {
 }
 
 #[test]
+fn a_group_is_upgraded_unless_a_member_has_opened_its_link_as_an_old_one() {
+    let (mut world, at) = working(3, 3);
+    assert!(world.member(at[0]).is_upgraded());
+    pass_for_old(&mut world, [at[2], at[0], at[1]]);
+    assert!(!world.member(at[0]).is_upgraded());
+}
+
+#[test]
 fn the_others_say_that_a_member_lags_which_cannot_keep_up() {
     let (mut world, at) = working(3, 4);
     for is_full in [true, false] {

@@ -39,6 +39,10 @@ impl Log for Group {
         self.member.awaits_upgrade()
     }
 
+    fn is_upgraded(&self) -> bool {
+        self.member.is_upgraded()
+    }
+
     fn is_complete(&self) -> bool {
         self.member.is_log_complete()
     }

@@ -17,7 +17,7 @@ use super::unpooled::{self, Passed};
 use super::witnesses::{good_witness, keep_best, keep_lighter};
 use crate::ancestors::{filled_up, find_tx, missing_from, parents, pooled_tx, recently_confirmed};
 use crate::catalog::{RecordSlot, State};
-use crate::chain_status::{ChainStatus, Outlook, RungOutlook};
+use crate::chain_status::{ChainStatus, Outlook, RungOutlook, sightings_of};
 use crate::context::{ClientPackage, Context, worst_chunk};
 use crate::disk::format::{Body, EncodedTxs, RecordState};
 use crate::disk::progress::Progress;
@@ -489,7 +489,8 @@ fn has_verified(record: &Record, txs: &[Tx]) -> bool {
     record.is_verified && txs.iter().all(|tx| record.find(&tx.txid()) == Some(tx))
 }
 
-pub(super) fn body_of(record: Record, cx: &Context<'_>) -> (Body, bool) {
+pub(super) fn body_of(mut record: Record, cx: &Context<'_>) -> (Body, bool) {
+    record.sightings = sightings_of(&record, cx.pool, cx.chain).filter(|_| cx.keeps_sightings());
     let (whole, is_partial) = recently_confirmed(&record, cx.chain);
     (Body::new(record, EncodedTxs::new(&whole)), is_partial)
 }

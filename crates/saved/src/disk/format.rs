@@ -12,6 +12,7 @@ use ferro_wire::courier::Priority;
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::progress::{Progress, read_block, write_block};
+use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::limits::MAX_TXS;
 use crate::record::{
@@ -55,6 +56,7 @@ mod tag {
     /// The rest of a fuse, which it follows.
     pub const ARMING: u8 = 13;
     pub const GOAL: u8 = 14;
+    pub const SIGHTINGS: u8 = 15;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -321,6 +323,9 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
             _ = value.txid(&coin.txid).u32(coin.vout).txid(spender)
         });
     }
+    if let Some(sightings) = &record.sightings {
+        extend(tag::SIGHTINGS, true, &|value| _ = sightings.write(value));
+    }
     bytes.u8(0);
 }
 
@@ -352,6 +357,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
                 fuse.funding = value.list(1, read_coin)?.pop();
             }
             tag::GOAL => record.goal = Goal::read(&mut value)?,
+            tag::SIGHTINGS => record.sightings = Some(Sightings::read(&mut value)?),
             tag::IMPORTED => record.is_imported = true,
             _ => return Err(WireError::Invalid("extension of a record")),
         }

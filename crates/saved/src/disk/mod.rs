@@ -4,6 +4,7 @@ pub(super) mod format;
 pub(super) mod legacy;
 pub(super) mod progress;
 mod reader;
+pub(crate) mod sightings;
 mod store;
 
 pub use reader::{MemorySaved, SavedReader};

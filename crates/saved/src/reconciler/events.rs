@@ -12,6 +12,16 @@ use crate::context::Context;
 use crate::event::{Event, EventKind};
 use crate::record::{Record, Submitter};
 
+impl Judged {
+    /// What clients are told of a record that can confirm no more.
+    pub(super) fn conflict_event(&self, height: u32, by: Vec<Tx>) -> EventKind {
+        match self.outlook.forgotten_parent() {
+            Some(missing) => EventKind::Unknown { missing },
+            None => EventKind::Conflicted { height, by },
+        }
+    }
+}
+
 impl Reconciler {
     /// A transaction that this record may be showing has left the pool.
     pub(crate) fn note_departure(&mut self, slot: RecordSlot, txid: Txid) {
@@ -96,7 +106,7 @@ impl Reconciler {
         let ahead_of = self.ladders.get(slot).and_then(|climb| climb.ahead_of(cx));
         self.emit(slot, record, EventKind::Saved { ahead_of });
         let Entry { state, told, .. } = self.records.catalog[slot];
-        if matches!(told, Told::Waiting | Told::Unknown) {
+        if state.settled_height().is_none() && matches!(told, Told::Waiting | Told::Unknown) {
             self.records.catalog.update(slot, |entry| entry.told = Told::Displaced);
         }
         if state.settled_height().is_some()
@@ -114,7 +124,11 @@ impl Reconciler {
                 }
                 ChainStatus::Conflicted => {
                     let (height, by) = self.conflict(&judged, cx.chain);
-                    self.emit(slot, record, EventKind::Conflicted { height, by });
+                    let event = match told {
+                        Told::Unknown => judged.conflict_event(height, by),
+                        _ => EventKind::Conflicted { height, by },
+                    };
+                    self.emit(slot, record, event);
                 }
             }
         }
@@ -156,7 +170,17 @@ impl Reconciler {
         // A wallet would take the end of a stranger's copy of its package for the end of its own.
         let entry = &self.records.catalog[slot];
         let is_unsure = entry.is_in_doubt && matches!(kind, EventKind::Saved { .. });
-        if entry.is_wanted() && entry.submitter == Submitter::Wallet && !is_unsure {
+        // A member's own copy may end while the log's goes on.
+        let goes_on = || {
+            let copies = self.records.copies_of(record).unwrap_or_default().into_iter();
+            let mut copies = copies.map(|(copy, _)| &self.records.catalog[copy]);
+            copies.any(|copy| copy.serial.is_logged() && copy.is_wanted())
+        };
+        let is_untrue = matches!(kind, EventKind::Ended(_))
+            && !entry.serial.is_logged()
+            && self.records.catalog.is_of_member()
+            && goes_on();
+        if entry.is_wanted() && entry.submitter == Submitter::Wallet && !is_unsure && !is_untrue {
             let txids = record.txids(self.ladders.shown(slot)).collect();
             let children = record.rungs().iter().map(|rung| rung.child.txid());
             let children = (children.len() > 0).then(|| children.collect());

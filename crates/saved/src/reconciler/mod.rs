@@ -198,7 +198,7 @@ impl Reconciler {
                 let (height, by) = self.conflict(&judged, cx.chain);
                 let state = State::Conflicted { height: at_least_made(height, &judged.record) };
                 self.tell_of_further_conflicts(&judged, state, &by);
-                self.settle(&judged, state, None, EventKind::Conflicted { height, by }, cx.chain);
+                self.settle(&judged, state, None, judged.conflict_event(height, by), cx.chain);
                 self.save_survivors(&judged, cx)?;
             }
         }
@@ -292,7 +292,9 @@ impl Reconciler {
     pub(super) fn record_state(&self, slot: RecordSlot, chain: &dyn ChainView) -> RecordState {
         let entry = &self.records.catalog[slot];
         let conflict = match entry.state {
-            State::Conflicted { height } => chain.hash_at(height).map(|hash| (height, hash)),
+            State::Conflicted { height } if entry.told != Told::Unknown => {
+                chain.hash_at(height).map(|hash| (height, hash))
+            }
             // The record has not been judged since the node started, so the record state on disk is still
             // the best information about it.
             State::Unjudged if entry.has_record_state => {
@@ -482,9 +484,15 @@ impl Reconciler {
     ) {
         let slot = judged.slot;
         let is_same_rung = confirmed_rung.is_none_or(|rung| rung == self.ladders.shown(slot));
-        if self.records.catalog[slot].state != state || !is_same_rung {
+        let told =
+            if matches!(event, EventKind::Unknown { .. }) { Told::Unknown } else { Told::Nothing };
+        let entry = &self.records.catalog[slot];
+        if entry.state != state
+            || !is_same_rung
+            || (entry.told == Told::Unknown) != (told == Told::Unknown) && entry.is_wanted()
+        {
             self.revive(judged);
-            self.records.catalog.update(slot, |entry| entry.state = state);
+            self.records.catalog.update(slot, |entry| (entry.state, entry.told) = (state, told));
             let rank = self.records.catalog.rank(slot);
             self.work_queue.remove(rank);
             if confirmed_rung.is_some() && is_same_rung {

@@ -10,6 +10,7 @@ use ferro_wire::{Reader, WireError};
 
 use super::codec::Codec;
 use crate::disk::format::EncodedTxs;
+use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
@@ -54,6 +55,8 @@ pub struct Armed {
     pub goal: Goal,
     /// The tip when it was first armed, or 0 if an earlier release armed it.
     pub(super) height: u32,
+    /// Its funding, if the chain had that when it was armed.
+    pub(crate) sightings: Option<Box<Sightings>>,
     /// Left encoded, so that a start need not hash them.
     txs: Box<[u8]>,
     /// Some of those as earlier armings had them. Which witness is valid may show only when it fires.
@@ -114,6 +117,11 @@ impl Arming {
             ladder: self.ladder.as_ref().map(|(children, blocks)| (children.len() as u32, *blocks)),
             goal: Goal::of(&self.txs, children, self.rung_is_goal, chain),
             height: chain.tip().height,
+            // The chain is known to have had every genesis coin.
+            sightings: Sightings::of(
+                self.funding.into_iter().filter(|coin| coin.txid != *GENESIS_TXID),
+                chain,
+            ),
             txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
             twins: Box::default(),
         }))
@@ -268,6 +276,7 @@ impl Armed {
         let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
         (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
         self.goal = earlier.goal.repeated(self.goal);
+        self.sightings = self.sightings.take().or_else(|| earlier.sightings.clone());
         let mut others =
             [&earlier.twins, &earlier.txs, &self.twins].map(|txs| decoded(txs)).concat();
         others.sort_by_key(Tx::weight);
@@ -286,7 +295,7 @@ impl Armed {
     pub(super) fn read_without_height(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let ((funding, txids), (awaited, (ladder, txs))) = Codec::read(reader)?;
         let (goal, height, twins) = Default::default();
-        Ok(Self { funding, txids, awaited, ladder, goal, txs, height, twins })
+        Ok(Self { funding, txids, awaited, ladder, goal, txs, height, sightings: None, twins })
     }
 
     pub(super) fn lacks_awaited_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {

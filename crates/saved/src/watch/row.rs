@@ -10,6 +10,7 @@ use super::armed::{Armed, Arming};
 use super::codec::{Codec, codec_of_fields};
 use super::slots::Slot;
 use crate::Timestamp;
+use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::record::Fired;
 
@@ -21,6 +22,8 @@ const MAX_COPIES_BYTES: usize = 256 << 10;
 pub(super) const SERIALS_PER_MS: u64 = 1 << 12;
 /// In the byte that gives an item's kind, says that a stamp follows the item.
 const HAS_STAMP: u8 = 0x80;
+/// In the same byte, says that an armed record's [`Sightings`] come before that.
+const HAS_SIGHTINGS: u8 = 0x40;
 /// In the word that holds [`Row::judged_at`].
 const IS_COPY: u64 = 1 << 63;
 
@@ -279,7 +282,8 @@ impl Spender {
 
 impl Item {
     fn write<'a>(&self, stamp: Option<Timestamp>, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
-        let flag = if stamp.is_some() { HAS_STAMP } else { 0 };
+        let sightings = self.armed().and_then(|armed| armed.sightings.as_deref());
+        let flag = stamp.map_or(0, |_| HAS_STAMP) | sightings.map_or(0, |_| HAS_SIGHTINGS);
         match self {
             Self::Watch(outpoint) => outpoint.write(bytes.u8(flag)),
             Self::Armed(armed) if armed.goal == Goal::Rung => armed.write(bytes.u8(flag | 2)),
@@ -289,6 +293,7 @@ impl Item {
             Self::Tombstone(Removal::Channel(funding)) => funding.write(bytes.u8(flag | 5)),
             Self::HandOver(store) => store.write(bytes.u8(flag | 6)),
         };
+        let bytes = sightings.iter().fold(bytes, |bytes, sightings| sightings.write(bytes));
         stamp.iter().fold(bytes, |bytes, stamp| bytes.u64(stamp.0))
     }
 }
@@ -300,7 +305,7 @@ impl Codec for Stamped {
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let kind = reader.u8()?;
-        let item = match kind & !HAS_STAMP {
+        let mut item = match kind & !(HAS_STAMP | HAS_SIGHTINGS) {
             0 => Item::Watch(Codec::read(reader)?),
             1 => Item::Armed(Box::new(Armed::read_without_height(reader)?)),
             2 => Item::Armed(Box::new(Codec::read(reader)?)),
@@ -315,6 +320,11 @@ impl Codec for Stamped {
             }
             _ => return Err(WireError::Invalid("kind of row")),
         };
+        match &mut item {
+            _ if kind & HAS_SIGHTINGS == 0 => {}
+            Item::Armed(armed) => armed.sightings = Some(Sightings::read(reader)?),
+            _ => return Err(WireError::Invalid("kind of row")),
+        }
         let stamp = (kind & HAS_STAMP != 0).then(|| reader.u64().map(Timestamp));
         Ok(Self(item, stamp.transpose()?))
     }

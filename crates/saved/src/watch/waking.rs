@@ -244,18 +244,24 @@ impl Waking {
         cx: &Context<'_>,
     ) -> bool {
         let (store, chain) = (&mut parts.reconciler.records.store, cx.chain);
-        let funding = row.item.armed().and_then(|armed| armed.funding);
-        let Some(funding) = funding.filter(|funding| chain.coin(funding).is_none()) else {
+        let Some(armed) = row.item.armed() else { return false };
+        let Some(funding) = armed.funding.filter(|funding| chain.coin(funding).is_none()) else {
             return false;
         };
         let known = [noted_block(slot, row, store), parts.scan.closings.get(&funding).copied()];
         let closed_in = known.into_iter().flatten().find(|it| it.height > 0 && it.is_in(chain));
         // A spend that was seen stands with its block, though a snapshot has left the funding out.
-        if closed_in.is_none() && !is_spent(&funding, chain) {
+        if closed_in.is_none() && !is_spent(&funding, armed.sightings.as_deref(), chain) {
             return false;
         }
         let block = closed_in.unwrap_or_else(|| BlockId::at(cx.tip_height(), chain));
         note((slot, row), block, store);
+        // The channel's rows from before its funding confirmed have no sighting of that.
+        if closed_in.is_none() && chain.forgotten_height().is_some() {
+            parts.scan.closings.insert(funding, block);
+            let others = Vec::from_iter(parts.table.channel(funding, Slot(0)));
+            others.into_iter().for_each(|other| parts.table.doubt(other));
+        }
         match self.buried_at(block) {
             height if height <= cx.tip_height() => parts.table.ending.insert(slot),
             height => _ = self.alarms[0].insert((height, slot)),

@@ -12,6 +12,7 @@ mod resuming;
 mod returns;
 mod slow_links;
 mod survivors;
+mod telling;
 
 use std::time::Duration;
 

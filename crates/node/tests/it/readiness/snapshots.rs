@@ -1,5 +1,7 @@
 //! Nodes that take their coins from a snapshot, and what they do for their wallets meanwhile.
 
+mod missed_closes;
+
 use std::sync::Arc;
 use std::time::Duration;
 
