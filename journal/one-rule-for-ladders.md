@@ -35,6 +35,8 @@ Prospects come through a closure. A list would be plainer, but takes 64 dry runs
 
 The second loss is bounded, and the first is not. A record also does not say whether its parents came unconfirmed. For the same reason, a confirmed parent in the call from which a rung takes more than an anchor makes the rung the goal.
 
+A member of f7429a71 stops at an entry that has a goal. The first version missed that a group upgrades one member at a time, and `anchor_ladder_stops_no_member_that_awaits_its_upgrade` showed it. So new ladders also get the rung while a member is known to be that old. One that has never been heard counts as new, or a group with a dead member would overpay unseen.
+
 ## The goal of a repeat
 
 The first plan was to work the goal out anew for each call, as a repeat gives a new deadline. But a wallet that restarts sends everything again, and by then the commitment may have confirmed. Its ladder would turn into one that climbs. So a repeat keeps the goal, unless it asks for the rung.

@@ -92,8 +92,8 @@ impl ClientPackage {
 }
 
 impl Context<'_> {
-    /// Whether a new record may note its coins' sightings. A member of f7429a71 would stop at it.
-    pub(crate) fn keeps_sightings(&self) -> bool {
+    /// Whether a new record may have sightings or a goal. A member of f7429a71 would stop at either.
+    pub(crate) fn is_upgraded(&self) -> bool {
         self.log.as_deref().is_none_or(|log| log.is_upgraded())
     }
 

@@ -40,7 +40,9 @@ impl Saved {
         if let Ok(parents) = Parents::among(armed.awaited.clone(), &self.reconciler, cx) {
             armed.awaited = parents.missing;
         }
-        armed.sightings.take_if(|_| !cx.keeps_sightings());
+        if !cx.is_upgraded() {
+            (armed.sightings, armed.goal) = (None, crate::Goal::Rung);
+        }
         let mut change = WatchChange::arm(armed);
         change.batch = batch;
         self.handle_watch(id, change, routing);

@@ -3,10 +3,11 @@ import itertools
 import time
 from contextlib import contextmanager
 
-from connectors_cases import P2WPKH, Pay, outcome, script
+from connectors_cases import P2WPKH, Pay
 from groups_cases import Group, fee_at, hexes
 from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
 from storage_cases import done, packages
+from verdict_cases import commitment, is_confirmed, step
 
 CASES.clear()  # those of the imported files
 
@@ -29,18 +30,6 @@ def crowd(builder, relay, feerate, blocks):
     wait(lambda: relay.getmempoolinfo()["goingprice"] * 1e5 > feerate - 1, "the builder's price")
 
 
-def step(builder, relay):
-    """One block, after time for everything to reach the builder."""
-    time.sleep(0.8)
-    builder.mine()
-    relay.reaches(builder.height())
-
-
-def is_confirmed(node, tx):
-    shown = outcome(node.getrawtransaction, tx.txid, 1)
-    return isinstance(shown, dict) and shown.get("confirmations", 0) > 0
-
-
 def shown_fee(builder, rungs):
     """The fee of the dearest rung that the builder has pooled or confirmed."""
     return max((it.fee for it in rungs if builder.holds(it) or is_confirmed(builder, it)), default=0)
@@ -49,11 +38,6 @@ def shown_fee(builder, rungs):
 def leave_ladder(node, parents, rungs, deadline, *options):
     said = node.submitladder(hexes(parents), hexes(rungs), deadline, *options)["package_msg"]
     need(said == "success", f"a ladder was refused: {said}")
-
-
-def commitment(number, fee):
-    """Two balances, our anchor at 2 and the partner's at 3."""
-    return Pay([coin(number)], fee, [script(10 * number), script(10 * number + 1)], extra=[(330, script(10 * number + n)) for n in (2, 3)])
 
 
 @case

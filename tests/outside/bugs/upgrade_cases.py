@@ -6,7 +6,8 @@ import time
 from harness import CASES, Net, case, happens, need, promise, run_cases, wait
 from ferro import Tx, coin
 from courier_cases import metric
-from groups_cases import Group, is_success, outcome, role
+from goal_cases import anchor_ladders, leave_ladder
+from groups_cases import Group, hexes, info, is_success, outcome, role
 from releases import last_release
 
 CASES.clear()  # those of the imported files
@@ -54,6 +55,25 @@ def group_upgrades_a_member_at_a_time_and_loses_no_call():
         need(len(acknowledged) > 100, f"only {len(acknowledged)} calls were made")
         promise(not refused, f"{len(refused)} calls failed, such as {refused[:1]}")
         promise(happens(lambda: all(map(group.builder.holds, acknowledged)), 20), "the builder lacks an acknowledged payment")
+    finally:
+        group.__exit__()
+
+
+@case
+def anchor_ladder_stops_no_member_that_awaits_its_upgrade():
+    with last_release():
+        group = Group().__enter__()
+    try:
+        old, *upgraded = reversed(group.settled())
+        for node in group.builder, *upgraded:
+            node.stop(), node.again().reaches(1)
+        wait(lambda: "leader" in map(role, upgraded), "an upgraded leader", 60)
+        leader, (submitted, armed, _) = group.leader_first(upgraded)[0], anchor_ladders()
+        leave_ladder(group.gateway, [submitted[0]], submitted[1], 100)
+        group.gateway.armladder([armed[0].hex], hexes(armed[1]), 100)
+        wait(lambda: all(group.builder.holds(rungs[0]) for _, rungs in (submitted, armed)), "the first rungs")
+        index = info(leader)["applied"]
+        promise(happens(lambda: info(old)["applied"] >= index, 10), f"the old member has stopped at {info(old)['applied']} of {index}")
     finally:
         group.__exit__()
 
