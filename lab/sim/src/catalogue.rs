@@ -72,6 +72,8 @@ pub enum Scenario {
     Spies,
     /// Builders' networks pass few packets, and some too few for 15 s. A minute of traffic is added before any is timed
     Squeeze,
+    /// Every relay has wallets at the full traffic, in a mass exit, and `--trouble` befalls the builders. It sets its own length
+    Census,
     /// A partition heals with branches of equal work
     Splits,
     /// The same, but one side is a block short when they meet
@@ -98,6 +100,7 @@ impl Scenario {
             | Self::Islands
             | Self::SharedIsland
             | Self::Squeeze
+            | Self::Census
             | Self::Splits
             | Self::UnevenSplits
             | Self::Faults

@@ -17,9 +17,11 @@ mod scenario;
 mod stage;
 mod summary;
 mod traffic;
+mod trouble;
 
 pub use catalogue::Scenario;
 pub use plan::Plan;
 pub use planted::Planted;
 pub use run::{Progress, run};
 pub use summary::Summary;
+pub use trouble::Trouble;

@@ -17,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::engine::{CROWD_PORT, Host, Process, Siege, World};
+use crate::trouble::has_courier;
 use crate::{Plan, Planted, Scenario};
 
 const BOOTSTRAP_NODES: usize = 3;
@@ -149,6 +150,7 @@ impl Network {
         if self.plan.scenario == Scenario::Islands && relay.is_some_and(|relay| relay % 3 == 0) {
             host.besiege(Siege::Marooned { builders: self.builders, companions: Vec::new() });
         }
+        host.is_thin = self.plan.scenario == Scenario::Census && relay.is_some();
         let disk = Disk {
             chain: self.stores[index].clone(),
             saved: host.storage.saved.clone(),
@@ -295,6 +297,10 @@ impl Network {
             if index < self.builders { plan.builder_pool_vbytes() } else { plan.pool_vbytes() };
         settings.courier.enabled = plan.courier;
         settings.courier.warm_from_start = index >= first && (index - first).is_multiple_of(stride);
+        if plan.scenario == Scenario::Census {
+            settings.courier.enabled &= has_courier(index, self.builders);
+            settings.courier.warm_from_start = true;
+        }
         if self.members.contains(&index) {
             let members = contacts[self.members()].to_vec();
             settings.peers.addnode.clone_from(&members);

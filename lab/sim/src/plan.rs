@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
 use crate::engine::Costs;
-use crate::{Planted, Scenario};
+use crate::{Planted, Scenario, Trouble};
 
 /// Ferrocoin's peak.
 pub const PEAK_TX_PER_S: f64 = 3_000.0;
@@ -28,6 +28,9 @@ const ADMISSIONS: f64 = 30e6;
 pub struct Plan {
     /// What happens to the network
     pub scenario: Scenario,
+    /// What befalls the builders in `census`
+    #[arg(long, value_enum, default_value_t)]
+    pub trouble: Trouble,
     /// Honest nodes, builders included
     #[arg(long, default_value_t = 100, value_parser = at_least_one::<usize>)]
     pub nodes: usize,
@@ -46,7 +49,7 @@ pub struct Plan {
     /// Ordinary transactions a second [default: 3,000, thinned to what fits in memory]
     #[arg(long)]
     pub tx_per_s: Option<f64>,
-    /// Channels closed each second [default: 250 in `everything`, thinned likewise]
+    /// Channels closed each second [default: 250 in `everything`, thinned likewise, and in `census`]
     #[arg(long)]
     pub exits_per_s: Option<f64>,
     /// Seconds between blocks [default: 60 for pins and withholding; 2 in `reorg`; else 10]
@@ -93,17 +96,20 @@ impl Plan {
     /// The rate of the mass exit.
     pub fn exits_per_s(&self) -> f64 {
         let affordable = (self.affordable_tx_per_s() / 4.0).min(EXITS_PER_S).ceil();
-        self.exits_per_s.unwrap_or(if self.scenario == Scenario::Everything {
-            affordable
-        } else {
-            0.0
-        })
+        self.exits_per_s.unwrap_or(
+            if matches!(self.scenario, Scenario::Everything | Scenario::Census) {
+                affordable
+            } else {
+                0.0
+            },
+        )
     }
 
     /// The time between blocks, or 0 if the scenario makes them.
     pub fn block_interval_s(&self) -> u32 {
         match self.scenario {
             scenario if scenario.heals() => 0,
+            Scenario::Census => 0,
             // Quick blocks would decide most contests early, and carry what gossip failed to.
             Scenario::Pins
             | Scenario::Withhold
@@ -151,7 +157,11 @@ impl Plan {
     /// The plan that is really run. For `faults`, the seed draws the settings too, and `nodes` is
     /// the most that there can be.
     pub(crate) fn drawn(&self) -> Self {
-        if !self.scenario.has_faults() {
+        if self.scenario == Scenario::Census {
+            // A builder needs a gigabit at this traffic.
+            let costs = Costs { bits_per_s: 10 * self.costs.bits_per_s, ..self.costs.clone() };
+            return Self { seconds: self.trouble.seconds()[2], costs, ..self.clone() };
+        } else if !self.scenario.has_faults() {
             let (block, pool) = (self.block_vbytes(), self.pool_vbytes());
             let seconds = self.seconds + self.scenario.untimed_s();
             return Self {
@@ -189,7 +199,9 @@ impl Plan {
     }
 
     fn affordable_tx_per_s(&self) -> f64 {
-        ADMISSIONS / self.nodes as f64 / self.seconds as f64
+        // Thin relays admit little.
+        let pools = if self.scenario == Scenario::Census { self.builders() } else { self.nodes };
+        ADMISSIONS / pools as f64 / self.seconds as f64
     }
 }
 

@@ -14,16 +14,19 @@ use crate::{Plan, Summary};
 const SETTLING: Duration = Duration::from_secs(3);
 
 /// How far a run has got.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub enum Progress {
     /// The nodes have been finding each other for this long.
     Linking(Duration),
     /// The traffic began this long ago.
     Running(Duration),
+    /// The scenario has measured something.
+    Note(String),
 }
 
 /// Runs a plan on all the machine's cores.
 pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
+    ferro_chain::ChainParams::remember_signatures();
     let plan = &plan.drawn();
     let mut network = Network::new(plan);
     network.link_up(|now| on_progress(Progress::Linking(now - Moment::START)));
@@ -34,7 +37,7 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
 
     let limit = stage.limit();
     let mut is_measuring = true;
-    loop {
+    while !stage.is_given_up {
         scripts.iter_mut().for_each(|script| script.step(&mut stage));
         traffic.submit(&mut stage);
         for (host, note) in stage.network.world.step() {
@@ -54,6 +57,7 @@ pub fn run(plan: &Plan, mut on_progress: impl FnMut(Progress)) -> Summary {
         stage.observe();
         traffic.observe(&mut stage.network);
         on_progress(Progress::Running(stage.elapsed()));
+        stage.notes.drain(..).for_each(|note| on_progress(Progress::Note(note)));
         if is_measuring && stage.elapsed() >= stage.duration() + SETTLING {
             is_measuring = false;
             traffic.record_usage(&mut stage.network);

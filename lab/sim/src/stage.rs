@@ -45,6 +45,10 @@ pub(crate) struct Stage {
     pub(crate) submissions: Option<BTreeMap<CallId, Submitted>>,
     /// When the last fault ends, once that is known.
     pub(crate) calm_from: Option<Duration>,
+    /// Lines for whoever follows the run.
+    pub(crate) notes: Vec<String>,
+    /// Whether the run is to end at once, because it has failed and would only take more memory.
+    pub(crate) is_given_up: bool,
     next_call: u64,
     next_coin: u32,
     next_audit: Moment,
@@ -97,6 +101,8 @@ impl Stage {
             calm_from: None,
             times: BTreeMap::new(),
             are_pools_full: false,
+            notes: Vec::new(),
+            is_given_up: false,
             next_call: FIRST_CALL,
             next_coin: FIRST_COIN,
             next_audit: Moment::START,

@@ -36,6 +36,10 @@ impl Traffic {
         // A group's rescues come from its own script.
         let rescues_per_s = if plan.scenario.has_group() { 1.0 } else { peak.rescues_per_s };
         let profile = Profile { exits_per_s: plan.exits_per_s(), rescues_per_s, ..peak };
+        // A census has wallets of its own.
+        let duration =
+            if plan.scenario == Scenario::Census { Duration::ZERO } else { profile.duration };
+        let profile = Profile { duration, ..profile };
         let interval = Duration::from_secs(plan.block_interval_s().into());
         let terrain = Terrain {
             entry_nodes: wallet_nodes.clone(),

@@ -1,6 +1,8 @@
 //! Headers, and the builders' signatures that stand in for proof of work.
 
+use std::cell::RefCell;
 use std::fmt;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bitcoin::block::Header;
 use bitcoin::consensus::{deserialize, serialize};
@@ -8,6 +10,8 @@ use bitcoin::{BlockHash, CompactTarget, Target};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 
 use super::{BlockError, ChainParams};
+use crate::Generations;
+use crate::hashing::sha256;
 
 /// Regtest's difficulty, which never changes: every block is worth two hashes.
 pub const BITS: u32 = 0x207f_ffff;
@@ -145,10 +149,36 @@ pub(super) fn meets_target(hash: BlockHash) -> bool {
 impl ChainParams {
     /// Whether the builder at this position has signed a message.
     pub fn is_signed_by(&self, builder: u16, message: &[u8], signature: &[u8; 64]) -> bool {
-        let listed = self.builders.get(usize::from(builder));
-        let key = listed.and_then(|key| VerifyingKey::from_bytes(key).ok());
-        key.is_some_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+        let Some(key) = self.builders.get(usize::from(builder)) else { return false };
+        let verify = || {
+            let signature = Signature::from_bytes(signature);
+            VerifyingKey::from_bytes(key)
+                .is_ok_and(|it| it.verify_strict(message, &signature).is_ok())
+        };
+        if !REMEMBERS.load(Ordering::Relaxed) {
+            return verify();
+        }
+        let name = sha256(&[key, signature, message]);
+        ANSWERS.with_borrow_mut(|answers| {
+            let is_signed = answers.get(&name).copied().unwrap_or_else(verify);
+            answers.insert(name, is_signed);
+            is_signed
+        })
     }
+
+    /// Has each thread remember the answers of [`is_signed_by`](Self::is_signed_by), which changes none.
+    ///
+    /// A simulator turns it on, since thousands of its nodes check the same signature (`journal/retries.md`). One node
+    /// would gain nothing.
+    pub fn remember_signatures() {
+        REMEMBERS.store(true, Ordering::Relaxed);
+    }
+}
+
+static REMEMBERS: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static ANSWERS: RefCell<Generations<[u8; 32], bool, 65_536>> = RefCell::default();
 }
 
 fn signed_message(hash: BlockHash) -> Vec<u8> {

@@ -42,13 +42,12 @@ pub fn run(Args { mut plan, seeds, gossip, json }: Args) -> anyhow::Result<ExitC
 }
 
 fn run_with_progress(plan: &Plan) -> Summary {
-    let (bar, Plan { seed, seconds, .. }) = (ProgressBar::new_spinner(), plan);
+    let (bar, Plan { seed, .. }) = (ProgressBar::new_spinner(), plan);
     let summary = ferro_sim::run(plan, |progress| {
         bar.set_message(match progress {
+            Progress::Note(line) => return bar.suspend(|| eprintln!("{line}")),
             Progress::Linking(time) => format!("seed {seed}: linking up, {time:.1?}"),
-            Progress::Running(time) => {
-                format!("seed {seed}: {time:.1?}, traffic until {seconds} s")
-            }
+            Progress::Running(time) => format!("seed {seed}: {time:.1?} of traffic"),
         });
     });
     bar.finish_and_clear();

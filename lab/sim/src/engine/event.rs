@@ -19,6 +19,8 @@ pub(crate) struct Frame {
     pub(crate) bytes: u32,
     /// It is the first of those that were written together, and so pays for the system call.
     pub(crate) starts_write: bool,
+    /// The packets that it adds to its write, acknowledgements included.
+    pub(crate) packets: u32,
 }
 
 /// A dial that has found its host.

@@ -1,6 +1,7 @@
 //! What happens to the network, beside its traffic.
 
 mod bait;
+mod census;
 mod faults;
 mod full_pools;
 mod group;
@@ -18,6 +19,7 @@ mod web;
 use ferro_node::{CallId, Reply};
 
 use self::bait::Bait;
+use self::census::Census;
 use self::faults::Faults;
 use self::full_pools::FullPools;
 use self::group::Group;
@@ -67,6 +69,7 @@ impl Scenario {
             Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),
             Self::Spies => scripts.push(Box::new(Spies::default())),
             Self::Squeeze => scripts.push(Box::new(Squeeze::default())),
+            Self::Census => scripts.push(Box::new(Census::default())),
             _ => {}
         }
         if self.has_selective_droppers() {

@@ -1,5 +1,6 @@
 //! Every scenario, small; that a seed replays; and that the checks catch planted faults.
 
+mod census;
 mod planted;
 mod scarcity;
 
@@ -38,10 +39,10 @@ fn assert_passes(arguments: &str) -> Summary {
 
 #[test]
 fn every_scenario_keeps_the_promises_with_and_without_the_courier() {
-    use Scenario::{HostileJunk, Islands, Junk, SharedIsland, SplitPools};
+    use Scenario::{Census, HostileJunk, Islands, Junk, SharedIsland, SplitPools};
     let scenarios = Scenario::value_variants().iter().filter(|scenario| !scenario.has_faults());
-    // These take minutes, and are left to `tools/storms`.
-    let scenarios = scenarios.filter(|scenario| !matches!(scenario, Junk | HostileJunk));
+    // These take minutes, and are left to `tools/storms`. A census has tests of its own.
+    let scenarios = scenarios.filter(|scenario| !matches!(scenario, Junk | HostileJunk | Census));
     let runs: Vec<_> =
         scenarios.flat_map(|scenario| [(*scenario, "on"), (*scenario, "off")]).collect();
     // Nothing leaves an island without a courier. `planted` checks that those runs fail.

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use ferro_wire::Moment;
 
+use super::tally::{PACKET_BYTES, packets_of};
 use super::wiring::{CONNECT_AGAIN, DIAL_TIMEOUT};
 use super::{Host, Surroundings};
 use crate::engine::event::{Dial, End, Event, Frame};
 
-const PACKET_BYTES: u32 = 1_448;
 /// What TCP sends in one round trip after a loss.
 const WINDOW_BYTES: u32 = 10 * PACKET_BYTES;
 /// The packets of each trip of a dial: TCP's two, and then Noise's three with their acknowledgements.
@@ -98,6 +98,11 @@ impl Host {
         self.line.as_ref().map(|line| line.counts).unwrap_or_default()
     }
 
+    /// The messages that its line has lost, or that wait behind those.
+    pub fn held_frames(&self) -> usize {
+        self.line.iter().flat_map(|line| line.held.values()).map(VecDeque::len).sum()
+    }
+
     /// When its line will have passed all that is queued.
     pub fn line_idle_at(&self) -> Moment {
         self.line.as_ref().map_or(Moment::START, |line| line.free_at)
@@ -116,8 +121,7 @@ impl Host {
             return held.push_back(frame);
         }
         let timing = line.timing(world.atlas.one_way(ends[0].host, ends[1].host), at);
-        let packets = u32::from(frame.starts_write) + frame.bytes / PACKET_BYTES;
-        match line.send(acknowledged(packets), timing, at) {
+        match line.send(frame.packets, timing, at) {
             Some(through) => self.emerge(ends, frame, through, world),
             None => {
                 line.held.insert(ends, [frame].into());
@@ -136,7 +140,7 @@ impl Host {
             (count, bytes) = (count + 1, bytes + frame.bytes);
         }
         let timing = line.timing(world.atlas.one_way(ends[0].host, ends[1].host), at);
-        let through = line.send(acknowledged(bytes.div_ceil(PACKET_BYTES)), timing, at);
+        let through = line.send(packets_of(bytes), timing, at);
         let rest = held.split_off(through.map_or(0, |_| count));
         if !rest.is_empty() {
             line.held.insert(ends, rest);
@@ -182,9 +186,4 @@ impl Host {
     pub(super) fn charge_hang_up(&mut self) {
         self.line.as_mut().and_then(|line| line.pass(HANG_UP_PACKETS, self.now));
     }
-}
-
-/// These packets, and an acknowledgement for every two.
-fn acknowledged(packets: u32) -> u32 {
-    packets + packets.div_ceil(2)
 }

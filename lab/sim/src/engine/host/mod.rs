@@ -4,6 +4,7 @@ mod calls;
 mod line;
 mod scheduling;
 mod siege;
+mod tally;
 mod wiring;
 
 use std::collections::BinaryHeap;
@@ -19,6 +20,7 @@ use self::line::Line;
 pub use self::line::PacketCounts;
 use self::scheduling::Backlog;
 pub use self::siege::Siege;
+pub use self::tally::{Errand, Tally};
 use super::event::{End, Event, Frame, Scheduled};
 use super::links::{Links, Wire};
 use super::{Atlas, Mail, Process, Storage};
@@ -38,6 +40,14 @@ pub struct Host {
     pub skew_ms: i64,
     /// How long each byte that it sends to another member fills their link.
     pub group_byte_time: Duration,
+    /// Whether it tells its peers to offer it nothing.
+    pub is_thin: bool,
+    /// How much longer than its other messages its heartbeats take.
+    pub heartbeat_delay: Duration,
+    /// Present if its way out is slower than the usual card.
+    pub uplink_bits_per_s: Option<u64>,
+    /// Its packets so far.
+    pub tally: Tally,
     queue: BinaryHeap<Scheduled>,
     backlog: Backlog,
     events_caused: u64,
@@ -48,8 +58,8 @@ pub struct Host {
     now: Moment,
     last_sync: Moment,
     calls: Calls,
-    /// The links written to in this turn.
-    written: Vec<LinkId>,
+    /// The links written to in this turn, each with its bytes.
+    written: Vec<(LinkId, u32)>,
     usage: Usage,
 }
 
@@ -104,6 +114,10 @@ impl Host {
             last_sync: Moment::START,
             calls: Calls::default(),
             written: Vec::new(),
+            is_thin: false,
+            heartbeat_delay: Duration::ZERO,
+            uplink_bits_per_s: None,
+            tally: Tally::default(),
             usage: Usage::default(),
         }
     }

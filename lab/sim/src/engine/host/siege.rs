@@ -100,8 +100,12 @@ impl Host {
                         ))
             }
             Siege::Swallowing => {
-                let is_reply = matches!(message, Message::Carry(CarryMessage::Reply(..)));
-                is_package && !is_reply && way == Way::Out
+                // Builders pass requests on by their couriers' links too.
+                let is_swallowed = match message {
+                    Message::Carry(carried) => matches!(carried, CarryMessage::Request(_)),
+                    _ => is_package,
+                };
+                is_swallowed && way == Way::Out
             }
             Siege::CutFrom { builders } => {
                 remote < *builders && matches!(message, Message::Gossip(_) | Message::Carry(_))

@@ -8,6 +8,7 @@ use ferro_wire::gossip::GossipMessage;
 use ferro_wire::{Contact, Lane, LinkId, MAX_MESSAGE_BYTES, Message, Moment, WireError};
 
 use super::siege::Way;
+use super::tally::packets_of;
 use super::{Host, Surroundings};
 use crate::engine::event::{Dial, End, Event, Frame};
 use crate::engine::links::Wire;
@@ -24,6 +25,8 @@ pub(super) const CONNECT_AGAIN: Duration = Duration::from_secs(1);
 const OVERHEAD_BYTES: (u32, u32) = (4, 30);
 /// A sender gives up on a link when this much is waiting for the reader.
 const UNREAD_BYTES: u32 = 16 << 20;
+/// What a thin host says that its floor is.
+const THIN_FLOOR: GossipMessage = GossipMessage::Floor { sat_per_kvb: 1 << 40 };
 
 impl Host {
     pub(super) fn link_up(&mut self, link: LinkId, remote: End, world: &mut Surroundings<'_>) {
@@ -98,6 +101,7 @@ impl Host {
         let input = match frame.content {
             Ok(message) => {
                 self.probe(&message, world);
+                self.tally.add(&message, frame.packets);
                 Input::Message(link, message)
             }
             Err(error) => Input::Malformed(link, error),
@@ -173,7 +177,15 @@ impl Host {
                     self.index
                 );
                 let bytes = message.compact_len();
+                let is_of_floor = matches!(
+                    message,
+                    Message::Gossip(GossipMessage::Open(_) | GossipMessage::Floor { .. })
+                );
                 self.send(link, Ok(message), bytes, world);
+                if self.is_thin && is_of_floor {
+                    let floor = Message::from(THIN_FLOOR);
+                    self.send(link, Ok(floor.clone()), floor.compact_len(), world);
+                }
             }
             LinkAction::Credit { link, fee_sat } => self.credit(link, fee_sat),
             LinkAction::Drain { link } => {
@@ -215,16 +227,29 @@ impl Host {
         } else if wire.is_broken {
             return self.schedule(self.now, Event::Reset { to: from });
         }
-        let starts_write = self.written.last() != Some(&link) && !self.written.contains(&link);
+        let place = self.written.iter().rposition(|(other, _)| *other == link);
+        let starts_write = place.is_none();
         let bytes = len as u32 + OVERHEAD_BYTES.0 + u32::from(starts_write) * OVERHEAD_BYTES.1;
         if starts_write {
-            self.written.push(link);
+            self.written.push((link, 0));
             self.spend(costs.write);
         }
         self.spend(costs.kilobyte * bytes / 1000);
         let lane = content.as_ref().map_or(Lane::Usual, Message::lane);
-        let leaves = self.links.uplink.pass(self.now, lane, |n| costs.on_the_wire(n), bytes);
-        self.cross([from, to], Frame { content, bytes, starts_write }, leaves, world);
+        let slowness = self.uplink_bits_per_s.map_or(1, |own| (costs.bits_per_s / own) as u32);
+        let on_the_wire = |bytes| costs.on_the_wire(bytes) * slowness;
+        let mut leaves = self.links.uplink.pass(self.now, lane, on_the_wire, bytes);
+        let place = place.unwrap_or(self.written.len() - 1);
+        let (_, written) = &mut self.written[place];
+        let packets = packets_of(*written + bytes) - packets_of(*written);
+        *written += bytes;
+        if let Ok(message) = &content {
+            self.tally.add(message, packets);
+            if matches!(message, Message::Heartbeat(_)) {
+                leaves += self.heartbeat_delay;
+            }
+        }
+        self.cross([from, to], Frame { content, bytes, starts_write, packets }, leaves, world);
     }
 
     /// Tells the other end that a connection is gone, after whatever was sent on it.

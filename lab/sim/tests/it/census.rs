@@ -1,0 +1,14 @@
+//! Each trouble of `census`, small. A collapse needs thousands of nodes, and is left to `tools/storms`.
+
+use crate::assert_passes;
+
+fn census(trouble: &str) -> ferro_sim::Summary {
+    let size = "--nodes 100 --builders 20 --tx-per-s 100 --exits-per-s 10";
+    assert_passes(&format!("census --trouble {trouble} {size}"))
+}
+
+#[test]
+fn payments_pass_censors_by_one_honest_carrier_while_heartbeats_are_late() {
+    let payments = &census("censors").contested["payments"];
+    assert!(payments.count > 20 && payments.max_s > 1.5, "no payment needed a retry");
+}
