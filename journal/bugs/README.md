@@ -8,10 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-696 of 716 are fixed, and 13 are physical limits.
+697 of 719 are fixed, and 13 are physical limits.
 
 ## Open
 
+- If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back takes the ladder to its top within seconds. Submit such a transaction in a call of its own. ([Details](returning-rival-of-a-side-member-tops-a-ladder.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
@@ -19,6 +20,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
+- If a wallet sends an anchor's ladder again to a node that has lost it, after the commitment has confirmed, the ladder climbs on even once the backup is restored. Restore first, or abandon such a ladder. ([Details](restore-leaves-a-resent-ladder-its-late-goal.md))
 
 ## All
 
@@ -204,6 +206,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [electrum-sends-any-fee](electrum-sends-any-fee.md) | 1 | broken promise | fixed |
 | [every-ladder-pays-for-one-rival](every-ladder-pays-for-one-rival.md) | 1 | broken promise | fixed |
 | [evicted-fee-coin-keeps-a-justice-armed](evicted-fee-coin-keeps-a-justice-armed.md) | 1 | broken promise | fixed |
+| [floor-hides-the-rival-of-a-rich-commitment](floor-hides-the-rival-of-a-rich-commitment.md) | 1 | broken promise | fixed |
 | [followers-own-pool-raises-a-ladder](followers-own-pool-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [freed-package-waits-behind-refused-ones](freed-package-waits-behind-refused-ones.md) | 1 | broken promise | fixed |
 | [full-disk-brings-an-armed-deadline-forward](full-disk-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
@@ -228,6 +231,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
+| [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | **open** |
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
@@ -709,6 +713,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rescue-waits-behind-a-burst-of-payments](rescue-waits-behind-a-burst-of-payments.md) | 3 | broken promise | fixed |
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [restarted-builder-forgets-a-carried-payment](restarted-builder-forgets-a-carried-payment.md) | 3 | broken promise | fixed |
+| [restore-leaves-a-resent-ladder-its-late-goal](restore-leaves-a-resent-ladder-its-late-goal.md) | 3 | broken promise | **open** |
 | [restored-group-refuses-its-next-backup](restored-group-refuses-its-next-backup.md) | 3 | broken promise | fixed |
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |

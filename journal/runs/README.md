@@ -37,3 +37,4 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [The redesigns](redesigns.md) | Attempts to break the group, heartbeats, remainders, salvage, the Electrum server and the wire |
 | [Breaking them again](breaking.md) | Half an hour against each redesign, and the closing fuzzing and attacks |
 | [A watchtower](watchtower.md) | One node with 900,000 saved packages |
+| [The ladders' new rules](ladder-rules.md) | Directed cases against goals, side members, the fee cap and the strangers' quota |

@@ -3,7 +3,7 @@ import itertools
 import time
 from contextlib import contextmanager
 
-from connectors_cases import P2WPKH, Pay
+from connectors_cases import P2WPKH, Pay, script, start_group
 from groups_cases import Group, fee_at, hexes
 from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
 from storage_cases import done, packages
@@ -196,6 +196,114 @@ def answer_to_a_hidden_rival(is_side_pinned):
 def a_pinned_side_member_hides_no_rival_that_only_the_builder_has():
     need((got := answer_to_a_hidden_rival(False)) == 4_000, f"control: {got}")
     promise((fee := answer_to_a_hidden_rival(True)) == got, f"the builder has {fee}, and would take the rung of {got}")
+
+
+def answer_to_the_partners_commitment(ours, theirs, is_builder_full=True):
+    """Returns whether the builder takes our commitment, and the rung's fee. The wallet's full relay never has theirs."""
+    with Net(1, 1) as (builder, relay):
+        builder.start(settings="[pool]\nmax_vbytes = 600000\n").reaches(0)
+        relay.start(addnode=[builder], settings="[pool]\nmax_vbytes = 200000\n").reaches(0)
+
+        def fill(feerate, large, small):
+            pads = [9_000] * large + [0] * small
+            builder.batch([("sendrawtransaction", Tx([coin(next(OTHER_COINS))], feerate * (pad + 110), pad=pad).hex, 0) for pad in pads])
+        fill(2_000, 21, 110)
+        wait(lambda: relay.getmempoolinfo()["bytes"] > 199_880, "the relay to fill")
+        if is_builder_full:
+            fill(50, 70, 200)
+            wait(lambda: relay.getmempoolinfo()["goingprice"] * 1e5 > 45, "the builder's price")
+        builder.accept(commitment(1, theirs))
+        closed = commitment(1, ours)
+        rungs = [Pay([closed.out(2), coin(101)], fee, [P2WPKH]) for fee in FEES]
+        leave_ladder(relay, [closed], rungs, 100)
+        is_held = happens(lambda: builder.holds(closed), 12)
+        time.sleep(3)
+        return is_held, shown_fee(builder, rungs)
+
+
+@case
+def a_commitment_that_pays_its_way_outbids_a_rival_at_a_full_builder():
+    need((got := answer_to_the_partners_commitment(25_000, 28_000, False)) == (True, 40_000), f"control: {got}")
+    seen = answer_to_the_partners_commitment(25_000, 28_000)
+    promise(seen == got, f"the rung of 40000 sat would do, and after 12 s the builder has {seen}")
+
+
+@case
+def a_commitment_that_outbids_its_rival_alone_needs_no_rung_at_a_full_builder():
+    seen = answer_to_the_partners_commitment(40_000, 20_000)
+    promise(seen == (True, 0), f"the commitment needs no help, and the builder has {seen}")
+
+
+def fees_for_one_pin(builder, front, nodes, is_batch, number):
+    """Eight claims are left with `front` while one pin of 70,000 sat has all their coins. Returns their fees."""
+    closed = Pay([coin(number)], 1_000, [script(n) for n in range(8)])
+    builder.block(closed)
+    builder.accept(pin := Pay([closed.out(n) for n in range(8)], 70_000, [script(9)]))
+    wait(lambda: all(it.holds(pin) for it in nodes), "the pin to spread")
+    ladders = [[Pay([closed.out(n)], fee, [P2WPKH]) for fee in (8_000, 20_000, 80_000, 160_000)] for n in range(8)]
+    calls = [("submitladder", [], hexes(rungs), 100) for rungs in ladders]
+    [front.batch(part) for part in ([calls] if is_batch else [[call] for call in calls])]
+    wait(lambda: all(fee_at(builder, rungs) for rungs in ladders), "every claim")
+    time.sleep(0.5)
+    fees = [fee_at(builder, rungs) for rungs in ladders]
+    builder.mine()
+    return fees
+
+
+@case
+def a_batch_of_ladders_pays_once_for_one_rival():
+    def check(*network):
+        need((got := fees_for_one_pin(*network, False, 1)) == [80_000] + [8_000] * 7, f"control: singly they pay {got}")
+        for number in range(2, 8):
+            promise((fees := fees_for_one_pin(*network, True, number)) == got, f"in one batch they pay {fees}")
+    with linked() as (builder, relay):
+        check(builder, relay, [relay])
+    with Net(1, 3) as (builder, *members):
+        check(builder.start().reaches(0), start_group(builder, members), members)
+
+
+def fee_beside_a_rival_of_the_side(is_saved):
+    """Returns the ladder's fee and whether the builder has the side member, 5 s after a rival of that came."""
+    with linked() as (builder, relay):
+        closed = commitment(1, 300)
+        side, rival = Pay([closed.out(0)], 9_000, [P2WPKH]), Pay([closed.out(0)], 12_000, [script(8)])
+        rungs = [Pay([closed.out(2), coin(101)], fee, [P2WPKH]) for fee in FEES]
+        leave_ladder(relay, [closed, side], rungs, 100)
+        wait(lambda: builder.holds(side), "the side member")
+        relay.pause()
+        builder.accept(rival)
+        if not is_saved:
+            builder.abandonpackage(rival.txid)
+        relay.resume()
+        time.sleep(5)
+        return shown_fee(builder, rungs), builder.holds(side)
+
+
+@case
+def a_saved_rival_of_a_side_member_does_not_take_a_ladder_to_its_top():
+    need((got := fee_beside_a_rival_of_the_side(False)) == (10_000, True), f"control: {got}")
+    fee, has_side = fee_beside_a_rival_of_the_side(True)
+    promise(fee <= got[0], f"for one rival of 12000 sat the ladder pays {fee}, and the side member is {'in' if has_side else 'still out'}")
+
+
+def fee_after_a_loss(is_restored_first):
+    """A node loses its disk once the commitment has confirmed. It gets its backup, and the ladder from the wallet."""
+    with linked() as (builder, relay):
+        (closed, rungs), backup = anchor_ladders()[0], builder.dir / "backup"
+        leave_ladder(relay, [closed], rungs, 100)
+        done(packages(relay, "backup", backup))
+        relay.wipe(), builder.block(closed), relay.again().reaches(1)
+        steps = [lambda: leave_ladder(relay, [closed], rungs, 100), lambda: done(packages(relay, "restore", backup))]
+        [it() for it in (steps[::-1] if is_restored_first else steps)]
+        time.sleep(1)
+        pass_over(builder, relay, 3)
+        return shown_fee(builder, rungs)
+
+
+@case
+def a_restore_gives_a_resent_ladder_its_goal_back():
+    need((got := fee_after_a_loss(True)) == FEES[0], f"control: {got}")
+    promise((fee := fee_after_a_loss(False)) == got, f"three blocks after its commitment had confirmed, the ladder pays {fee} sat")
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_chain::table::ShardedMap;
 use ferro_chain::{ChainView, Tx, Txid};
-use ferro_pool::{Pool, Reason, Refusal};
+use ferro_pool::{Advice, Pool, Reason, Refusal};
 use ferro_relay::intake::{Arrival, Origin, Outcome, Verdict};
 use ferro_relay::{childless, connected_parts};
 use ferro_wire::carry::{Key, Request};
@@ -216,6 +216,7 @@ impl Offer {
                 if has_added && self.has_last_child(&verdict.txs) {
                     self.withdraw_advice();
                 }
+                self.unname_replaced(cx.pool);
                 if let Some((txid, refusal)) = heavier_twin(&verdict.txs, cx.pool) {
                     self.fail(Answer::refused(&refusal), [txid]);
                 }
@@ -284,6 +285,17 @@ impl Offer {
         self.bump_sat = None;
         if let Answer::Refused(refusal) = &mut self.answer {
             refusal.advice.bump_sat = refusal.advice.bump_sat.and(Some(0));
+        }
+    }
+
+    /// A piece may have replaced every conflict by itself. A ladder must not then climb for those.
+    fn unname_replaced(&mut self, pool: &Pool) {
+        if let Answer::Refused(refusal) = &mut self.answer
+            && matches!(refusal.reason, Reason::MempoolMinFee | Reason::MinRelayFee)
+            && !refusal.conflicts.iter().any(|txid| pool.contains(txid))
+        {
+            refusal.conflicts.clear();
+            refusal.advice = Advice { bump_sat: refusal.advice.bump_sat, ..Advice::default() };
         }
     }
 

@@ -83,13 +83,16 @@ impl Hearing<'_> {
     }
 
     /// The refusals for fee. None matters once the goal has confirmed, and no floor does if the goal pays its own way.
+    /// But the floor is checked first, so a refusal for it may be for a rival too.
     fn that_bear_on_the_goal(&self, cx: &Context<'_>) -> impl Iterator<Item = &Refusal> {
         let awaited = Awaited::of(self.record, cx);
         let is_confirmed = awaited.as_ref().is_some_and(Awaited::is_confirmed);
         let pays_its_way = awaited.is_some_and(|it| it.pays_its_way(self.record, cx));
         let refusals = self.receipts.refusing.iter().map(|(_, refusal)| refusal);
+        let is_only_floor =
+            |it: &Refusal| is_for_the_floor(it) && rivals_in(it, self.record).is_empty();
         refusals.filter(move |it| {
-            it.reason.is_fee() && !is_confirmed && !(pays_its_way && is_for_the_floor(it))
+            it.reason.is_fee() && !is_confirmed && !(pays_its_way && is_only_floor(it))
         })
     }
 }

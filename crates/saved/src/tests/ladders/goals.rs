@@ -133,6 +133,16 @@ fn a_full_pool_raises_no_ladder_whose_commitment_pays_its_way() {
 }
 
 #[test]
+fn a_refusal_for_the_floor_that_names_a_rival_raises_a_ladder_whose_commitment_pays_its_way() {
+    let ((commitment, rungs), mut rig) = (channel(30_000), relay());
+    rig.save_ladder(&[&commitment], &rungs, FAR);
+    let refusal = outbid_by(&[&spend(&[coin(0)], 33_000).build()], Some(7_000));
+    let reason = ferro_pool::Reason::MempoolMinFee;
+    rig.hear_of(&rungs, refusal.map(|refusal| Refusal { reason, ..refusal }));
+    assert_eq!(rig.place_of(&rungs).0, 4);
+}
+
+#[test]
 fn a_side_member_that_no_rung_can_free_stops_neither_the_call_nor_a_climb() {
     for mut rig in [Rig::new(Limits::default()), relay(), Rig::leader()] {
         let (commitment, rungs) = channel(300);
