@@ -27,7 +27,9 @@ impl Reconciler {
                 }
                 self.wake_holders(&record, Entry::is_conflicted);
             } else {
-                self.wake_holders(&record, |entry| entry.is_open() && entry.is_under_floor);
+                self.wake_holders(&record, |it| {
+                    it.is_open() && (it.is_under_floor || it.has_ancestors)
+                });
             }
         } else {
             self.note_untold(slot);
@@ -86,7 +88,7 @@ impl Reconciler {
     }
 
     /// Makes some of the records due that have a member of one which is ending. A conflicted one may have left
-    /// that member to it, and one that is kept out hears nothing from the pool if the member is beaten.
+    /// that member to it, and one that is out of the pool hears nothing from the pool if the member is beaten.
     fn wake_holders(&mut self, ending: &Record, picks: impl Fn(&Entry) -> bool) {
         let catalog = &self.records.catalog;
         let holders = ending.names().flat_map(|txid| catalog.find(Subject::Tx(txid)));

@@ -172,7 +172,7 @@ impl Records {
         found: &mut BTreeSet<RecordSlot>,
     ) -> Result<(), StorageError> {
         let is_left = |entry: &Entry| entry.is_remainder && entry.is_wanted();
-        for holder in whole.members.iter().flat_map(|member| self.named(member.txid(), is_left)) {
+        for holder in whole.names().flat_map(|txid| self.named(txid, is_left)) {
             let (slot, part) = holder?;
             if part.is_remainder_of(whole) && found.insert(slot) {
                 self.find_remainders(&part, found)?;
@@ -185,14 +185,14 @@ impl Records {
 impl Catalog {
     /// The record that a remainder [names](Record::whole). A member may have a logged and a parked copy.
     pub(super) fn wholes_of(&self, part: &Record) -> impl Iterator<Item = (RecordSlot, &Entry)> {
-        let member = part.whole.and(part.members.first());
-        let holders = member.into_iter().flat_map(|tx| self.find(Subject::Tx(tx.txid())));
+        let name = part.whole.and(part.names().next());
+        let holders = name.into_iter().flat_map(|txid| self.find(Subject::Tx(txid)));
         holders.filter(|(_, entry)| Some(entry.id) == part.whole)
     }
 }
 
 impl Record {
-    /// The two must share a member. One from an earlier release names no record, and has only its stamp.
+    /// The two must share a transaction. One from an earlier release names no record, and has only its stamp.
     fn is_remainder_of(&self, whole: &Self) -> bool {
         self.is_remainder
             && self.submitted_txs().count() < whole.submitted_txs().count()

@@ -80,8 +80,8 @@ fn survey_beside(
     let mut survey = Survey::of(record, &is_later, reconciler, cx)?;
     let is_abandoned = record_state.is_abandoned
         || survey.ended_by.is_some_and(|by| is_abandoned_by(record, &catalog[by]));
-    // Its remainders may have come first, and nothing else connects them with its abandonment.
-    if is_abandoned && !survey.is_copy_later {
+    // Its remainders may have come first, or a later bump have made them, and nothing else connects them with its abandonment.
+    if is_abandoned {
         let mut parts = BTreeSet::new();
         reconciler.records.find_remainders(record, &mut parts)?;
         parts.retain(|part| {

@@ -88,6 +88,21 @@ fn a_ladder_that_is_sent_again_ends_no_later_one() {
 }
 
 #[test]
+#[should_panic(expected = "known bug repeat-after-a-loss-ends-a-restored-bump")]
+fn a_ladder_that_is_sent_again_after_a_loss_ends_no_restored_bump() {
+    let (mut home, new) = (rig(), rungs(&[1, 2], &[3_000, 300_000]));
+    home.answer(ladder(&[parent()], &doubling()));
+    home.answer(ladder(&[parent()], &new));
+    let mut emptied = Rig { now: home.now, ..rig() };
+    emptied.answer(ladder(&[parent()], &doubling()));
+    for bytes in home.backup() {
+        let import = crate::Import::decode(&bytes).unwrap().forked_at(Some(0));
+        emptied.answer(Request::Import(Box::new(import)));
+    }
+    assert!(emptied.state(&new[0]).is_some(), "known bug repeat-after-a-loss-ends-a-restored-bump");
+}
+
+#[test]
 fn a_ladder_that_was_abandoned_is_a_new_wish() {
     for is_at_once in [false, true] {
         for mut rig in lone_and_leader() {
@@ -118,6 +133,18 @@ fn a_ladder_climbs_on_when_a_block_takes_a_coin_of_a_side_member() {
         );
         (0..2).for_each(|_| rig.add_block(&[]));
         assert_eq!((rig.pooled_among(&doubling()), rig.summary().len()), (Some(5), 2));
+        rig.answer(Request::Abandon(side.txid()));
+        assert_eq!(rig.offered_among(&doubling()), None);
+    }
+}
+
+#[test]
+fn rungs_that_go_on_alone_are_logged_and_end_with_their_call() {
+    for mut rig in lone_and_leader() {
+        let side = spend(&[Utxo::of(&parent(), 1), coin(2)], 1_000).build();
+        rig.answer(ladder(&[parent(), side.clone()], &doubling()));
+        rig.add_block(&[&parent(), &spend(&[coin(2)], 0).build()]);
+        assert_eq!((rig.saved.stats().pooled, rig.saved.stats().parked), (1, 0));
         rig.answer(Request::Abandon(side.txid()));
         assert_eq!(rig.offered_among(&doubling()), None);
     }
@@ -155,6 +182,21 @@ fn a_remainder_that_has_lost_some_rungs_stands_on_the_same_one() {
         assert_eq!(rig.pooled_among(&children), Some(1));
         rig.add_block(&[&spend(&[coin(2), coin(3)], 0).build()]);
         assert_eq!(rig.offered_among(&children), Some(1));
+    }
+}
+
+#[test]
+fn a_bump_that_is_restored_before_an_abandonment_leaves_nothing_of_the_ladder() {
+    let mut home = rig();
+    home.answer(ladder(&[parent()], &doubling()));
+    let live = home.exports();
+    home.answer(Request::Abandon(parent().txid()));
+    let ended = home.exports();
+    home.answer(lone(&spend(&[coin(0)], 100_000).build()));
+    let bump = Vec::from_iter(home.exports().into_iter().filter(|bytes| !ended.contains(bytes)));
+    for mut rig in lone_and_leader() {
+        rig.import_all(&[&live[..], &bump, &ended].concat());
+        assert_eq!(rig.state(&doubling()[0]), None);
     }
 }
 
