@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use ferro_chain::{OutPoint, Tx, Txid};
 
@@ -103,6 +104,26 @@ impl Fact {
             What::Fire(armed_at) => vec![Subject::Arming(*armed_at)],
             What::Abandon(txid) => vec![Subject::Tx(*txid)],
             What::Disarm(funding) => vec![Subject::Channel(*funding)],
+        }
+    }
+}
+
+impl fmt::Display for Fact {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ", self.stamp.0)?;
+        match &self.what {
+            What::Save(save) => {
+                let verb = match save.origin {
+                    Origin::Submission => "submit",
+                    Origin::Arming(_) => "arm",
+                    Origin::Remainder => "keep",
+                };
+                f.write_str(verb)?;
+                save.whole.txs().try_for_each(|tx| write!(f, " {:.6}", tx.txid()))
+            }
+            What::Fire(armed_at) => write!(f, "fire {}", armed_at.0),
+            What::Abandon(txid) => write!(f, "abandon {txid:.6}"),
+            What::Disarm(funding) => write!(f, "disarm {:.6}:{}", funding.txid, funding.vout),
         }
     }
 }

@@ -46,7 +46,7 @@ impl Facts {
     }
 
     /// Those that share a txid, a coin or a channel with `fact`, in order.
-    pub(crate) fn kin(&self, fact: &Fact) -> BTreeSet<&Arc<Fact>> {
+    pub fn kin(&self, fact: &Fact) -> BTreeSet<&Arc<Fact>> {
         self.about(fact.subjects())
     }
 

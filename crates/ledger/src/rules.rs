@@ -62,21 +62,19 @@ pub fn standing(call: &Fact, facts: &Facts) -> Standing {
     Standing { is_asleep: asleep.is_some() && !parts.is_empty(), parts, beaten }
 }
 
-/// The members and ancestors that a call must not offer: a later bump has beaten them, and no call has saved them since.
+/// The members and ancestors that a call must not offer: the last call to save each has lost it to a later bump.
 pub fn withheld(call: &Fact, facts: &Facts) -> BTreeSet<Txid> {
     let Some(save) = call.save() else { return BTreeSet::new() };
-    let needed =
-        BTreeSet::from_iter(save.whole.members().iter().chain(&save.ancestors).map(Tx::txid));
-    let mut holders = facts.about(needed.iter().copied().map(Subject::Tx));
-    holders.retain(|fact| fact.save().is_some_and(|it| it.account == save.account));
-    let is_saved_after = |txid, stamp| {
-        let mut later = holders.iter().filter(|fact| fact.stamp > stamp).filter_map(|it| it.save());
-        later.any(|it| it.origin == Origin::Submission && it.whole.has_member(txid))
-    };
     let since = first_stamp(call, facts);
-    let beaten = holders.iter().flat_map(|holder| standing(holder, facts).beaten);
-    let beaten = beaten.filter(|(txid, at)| needed.contains(txid) && *at > since);
-    beaten.filter(|(txid, at)| !is_saved_after(*txid, *at)).map(|(txid, _)| txid).collect()
+    let is_withheld = |txid: &Txid| {
+        let saves = |it: &Save| it.account == save.account && it.whole.has(*txid);
+        let holders = facts.about([Subject::Tx(*txid)]).into_iter().rev();
+        let mut standings =
+            holders.filter(|it| it.save().is_some_and(saves)).map(|it| standing(it, facts));
+        let last = standings.find(|standing| !standing.is_asleep).unwrap_or_default();
+        last.beaten.iter().any(|(beaten, at)| beaten == txid && *at > since)
+    };
+    save.whole.members().iter().chain(&save.ancestors).map(Tx::txid).filter(is_withheld).collect()
 }
 
 /// That of the first call which has asked for the same in the same way, with no removal since.

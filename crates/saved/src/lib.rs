@@ -28,10 +28,13 @@
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
 //! | `membership`, `divergence`, `watching`, `misfirings` | What a group's log tells its member, and what is asked of the watcher. |
 //! | `lifting` | The imports that wait for later calls to get higher stamps. |
+//! | `audit` | Holds all those endings to the ledger's rules. Only tests have it. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
 mod ancestors;
+#[cfg(any(test, feature = "audit"))]
+mod audit;
 mod bulky;
 mod cache;
 mod calls;
@@ -104,6 +107,8 @@ use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::heartbeats::Round;
 use ferro_wire::{Clock, Moment};
 
+#[cfg(any(test, feature = "audit"))]
+pub use audit::{Audit, Disagreement};
 pub use cache::Effect;
 use calls::Calls;
 use calls::anteroom::Anteroom;

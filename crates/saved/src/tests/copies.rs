@@ -33,6 +33,7 @@ impl Rig {
 
     pub(super) fn import_all(&mut self, exports: &[Vec<u8>]) {
         exports.iter().for_each(|bytes| _ = self.import(bytes));
+        self.audit(true);
     }
 
     /// Each record's name and timestamp, and whether it is wanted.

@@ -142,6 +142,8 @@ impl Rig {
             self.with(|saved, _| saved.handle_confirmed(token));
             self.run_for(Duration::from_millis(300));
         }
+        let is_at_rest = self.saved.lifting.is_idle() && self.log().unapplied().is_empty();
+        self.audit(is_at_rest);
     }
 }
 
@@ -314,7 +316,7 @@ fn lost_entries_come_after_the_shared_ones_and_before_the_resumed_group_s() {
             rig.commit();
         }
     };
-    let (mut silent, mut resumed) = (Rig::leader(), Rig::leader());
+    let [mut silent, mut resumed] = [(); 2].map(|()| Rig { audit: None, ..Rig::leader() });
     run(&mut silent, [&abandoned, &sent_again, &bumped].map(lone).into());
     resumed.log().entries.clone_from(&silent.log().entries);
     resumed.commit();

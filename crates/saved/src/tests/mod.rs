@@ -43,7 +43,12 @@ use super::{
     Context, Event, Joined, MemorySaved, PackageState, PackageStatus, Request, Routing, Saved,
     SavedSettings, Sequence, Submission, Timestamp,
 };
-use crate::{CallId, Output, Reply, StorageError, Write};
+use crate::{Audit, CallId, Disagreement, Output, Reply, StorageError, Write};
+
+/// The audit reads the whole store each time.
+const MAX_AUDITED: usize = 64;
+/// A lone node has done all its work after this long.
+const AT_REST: Duration = Duration::from_secs(3);
 
 /// Plays the part of the node and its driver.
 struct Rig {
@@ -71,6 +76,10 @@ struct Rig {
     replies: BTreeMap<CallId, Reply>,
     calls: u64,
     events: Vec<Event>,
+    /// Absent in a story that the ledger's rules cannot tell.
+    audit: Option<Audit>,
+    /// Whether it may be halfway through a restore.
+    has_just_imported: bool,
 }
 
 /// The heights that the only builder has named. It is asked after each input.
@@ -118,6 +127,8 @@ impl Rig {
             replies: BTreeMap::new(),
             calls: 0,
             events: Vec::new(),
+            audit: Some(Audit::default()),
+            has_just_imported: false,
         }
     }
 
@@ -173,6 +184,10 @@ impl Rig {
 
     fn call_in(&mut self, sequence: Sequence, request: Request) -> CallId {
         self.calls += 1;
+        if let (Request::Import(import), Some(audit)) = (&request, &mut self.audit) {
+            audit.note_import(import, &self.chain);
+            self.has_just_imported = true;
+        }
         let id = CallId(self.calls);
         self.with(|saved, cx| saved.handle_request(id, request, sequence, cx));
         id
@@ -194,6 +209,7 @@ impl Rig {
         } else {
             self.settle()
         }
+        self.has_just_imported = false;
         self.replies.remove(&call).unwrap()
     }
 
@@ -272,6 +288,25 @@ impl Rig {
             self.sync();
         }
         self.now = end;
+        self.audit(span >= AT_REST && self.log.is_none());
+    }
+
+    /// Holds the records to the ledger's rules. Those that a member has parked are no facts yet.
+    pub(super) fn audit(&mut self, is_at_rest: bool) {
+        let catalog = &self.saved.reconciler.records.catalog;
+        let count = catalog.slot_count() + self.saved.watch_stats().armed;
+        if catalog.stats().parked == 0
+            && count <= MAX_AUDITED
+            && let Some(audit) = &mut self.audit
+            && let Ok(exports) = Audit::exports(self.saved.snapshot())
+        {
+            if !is_at_rest || self.has_just_imported {
+                audit.note(&exports, &self.chain);
+            } else if let Err(Disagreement { kind, story, .. }) = audit.check(&exports, &self.chain)
+            {
+                panic!("{kind}:\n{story}");
+            }
+        }
     }
 
     fn timeout(&self) -> Moment {
@@ -287,7 +322,7 @@ impl Rig {
     }
 
     fn settle(&mut self) {
-        self.run_for(Duration::from_secs(3));
+        self.run_for(AT_REST);
     }
 
     fn status(&mut self, txid: Txid) -> Option<PackageStatus> {

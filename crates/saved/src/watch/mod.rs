@@ -23,6 +23,8 @@ mod draft;
 mod ended;
 mod entry;
 mod export;
+#[cfg(any(test, feature = "audit"))]
+mod facts;
 mod lateness;
 mod lifting;
 mod listing;

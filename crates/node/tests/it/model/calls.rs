@@ -136,6 +136,13 @@ impl History {
 
     pub fn call(&mut self, call: Call) -> CallId {
         let copy = self.setup.has_twin.then(|| repeat_of(&call));
+        match &call {
+            Call::Import(import) => {
+                self.audit.note_import(import, self.rig.node(self.setup.subject()).chain())
+            }
+            Call::Watch(_) => self.audit.note_restore(),
+            _ => {}
+        }
         let id = self.rig.call(self.setup.subject(), call);
         self.sent.extend(copy.map(|copy| (id, copy)));
         id

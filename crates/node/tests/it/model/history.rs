@@ -6,6 +6,7 @@ use std::time::Duration;
 use ferro_chain::{BuilderKey, ChainView, Tip, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_node::{Call, CallId, EventKind, Node, PackageId};
+use ferro_saved::Audit;
 use ferro_wire::Moment;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -37,6 +38,7 @@ pub struct History {
     pub miner_ledger: Ledger,
     pub records: Records,
     pub armings: Armings,
+    pub audit: Audit,
     pub unanswered: BTreeMap<CallId, Request>,
     /// The calls that a twin has yet to get.
     pub sent: Vec<(CallId, Call)>,
@@ -131,6 +133,7 @@ impl History {
             ledger: Ledger::default(),
             miner_ledger: Ledger::default(),
             armings: Armings::default(),
+            audit: Audit::default(),
             unanswered: BTreeMap::new(),
             sent: Vec::new(),
             successes: BTreeMap::new(),
@@ -243,6 +246,9 @@ impl History {
         }
         self.observe_rows();
         let has_reply = self.unanswered_ids().count() < unanswered;
+        if has_reply {
+            self.note_for_audit();
+        }
         match &mut self.crash {
             Some(Crash::AfterInputs(left @ 1..)) => *left -= 1,
             Some(Crash::AtReply) if !has_reply => {}

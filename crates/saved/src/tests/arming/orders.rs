@@ -73,7 +73,8 @@ fn what_fires_in_a_restore_yields_to_the_calls_after_its_arming() {
             rig.finish();
             rig
         };
-        let mut home = rig();
+        // Its watcher is not told of the block, so the row outlasts the call.
+        let mut home = Rig { audit: None, ..rig() };
         home.arm(ladder(justice, 500));
         let older = home.backup();
         let mut home = with_cheat(home);

@@ -1,6 +1,7 @@
 //! What must be true whenever the node has come to rest.
 
 mod armings;
+mod audit;
 mod duties;
 mod events;
 mod ladders;
@@ -46,6 +47,7 @@ impl History {
         self.free_deadlines();
         self.check_listing()?;
         self.check_armings()?;
+        self.check_audit()?;
         self.check_duties()?;
         self.check_pruning()?;
         self.raise_ladders();

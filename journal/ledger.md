@@ -1,0 +1,135 @@
+# A ledger of facts
+
+**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** The first of seven stages is built: the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
+
+## The problem
+
+`saved` has 23,500 lines, and its bugs do not run out. Of the 303 bug pages between 5c6418f6 and f7429a71, 96 are about restores, arming, parked calls and remainders. Those hold 48 of the 64 that lost data. A quarter of the pages about `saved` and ladders blame an earlier fix, against 8% elsewhere. There are four causes:
+
+1. **Conclusions are stored as if they were facts**: ended flags, remainders, `beaten` lists and fired copies. Records arrive in nine ways, and each must patch them.
+2. **"Later" has five definitions**, one for each caller of `Survey::of`. `lifting` even rewrites stamps.
+3. **One wish lives in two stores**, as a row and as a record.
+4. **A retry has no id**, so a leader guesses whether a call is a retry, a repeat or a late copy.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Go on patching | That added 6,200 lines in one release, and findings did not slow. |
+| Rewrite `saved` | No. It would have to learn hundreds of fixes again. |
+| One ledger of commands | No. A verdict needs a pool, and pools differ. So it holds facts, which are judged already. |
+| Merge by union in place of Raft | No. That failed at 070efa2. Union is for facts that have their stamps. |
+| Store nothing that can be derived | Partly. A firing and a shown rung are events in the world. |
+| A lone node as a group of one | No. It costs a second write, and no page blames the lone path. |
+| A ledger of facts, in stages | Chosen. By reading, it prevents about 60 of the 303, and 35 of the 64. |
+
+## The rules
+
+A call is judged by replaying its later *kin*, which share a txid, a coin or a channel with it. [`rules.rs`](../crates/ledger/src/rules.rs) lists what each does. An ended fact may be forgotten only if no call notices, now or later.
+
+Work was to stop here if the rules needed more than two additions beyond the one for repeats. **They needed two**, so it can go on.
+
+| Addition | Why |
+|---|---|
+| A repeat supersedes nothing | [The rule for repeats](bugs/repeat-of-a-ladder-ends-its-bump.md). Its first call is a fact too, and has done the ending. So no fact needs `repeats_since`, which the reader turns into a second fact. |
+| 1. One account's calls neither repeat nor supersede another's | The first model had no strangers. |
+| 2. An ancestor is withheld only if the *last* call to save it has lost it | The first model withheld what any call had lost, and was never compared with a node on that. A batch of random payments showed an ancestor that one record had lost and a later one still offered. |
+
+The first rule for forgetting asked only whether the wanted calls would notice. With the rule for repeats it failed 10 histories of 1,000, since a superseded call is what shows that a later one is a repeat. The first call of a run now stays until a removal follows it. A quota or a burial may still force it out, as today.
+
+## Trials
+
+An earlier model of 165 lines of Python agreed with a real lone builder in all of 1,500 histories, 17,845 steps. In 1,600 before those, twelve differences showed that arming an awake record again must not put it to sleep. Seed 694 was [a bug of the node](bugs/superseded-armed-record-comes-back.md). Seed 2096, in which the node fired a record whose parent the driver never saw pooled, is not traced. Without judging the kin of kin for a fact from the past, that model failed 10 histories of 1,000.
+
+Its properties now run on the crate, with `FERRO_HISTORIES=1000 cargo test -p ferro-ledger`:
+
+| Property | Failures in 1,000 | The planted fault | Failures with it |
+|---|--:|---|--:|
+| Any order of facts gives the same | 0 | An ending is stored for good | 377 |
+| Restores undo no call | 0 | Stamps have no ceiling | 239 |
+| Forgetting is never noticed | 0 | Any ended call is forgotten | 400 |
+| A repeat ends nothing | 0 | It is abandoned first | 656 |
+
+`Ledger::forget` compares two whole views. A node needs the same test on one fact's kin alone.
+
+## The audit
+
+It reads a store's records and rows as facts, without their flags. A wanted record must stand among the facts that are stored now, and an ended one must not among all that were ever stored. Each part that a bump leaves must have been saved, and `beaten` must agree with `withheld`. It runs whenever a story of `saved` with at most 64 records comes to rest, and at each step of the models of one node, the tower and the twins. It skips a member that has parked records, since those are no facts yet.
+
+| It found | Verdict |
+|---|---|
+| [A restored bump leaves an abandoned ladder](bugs/restored-bump-leaves-an-abandoned-ladder.md) | A bug of the node, fixed. A random test had excused it. |
+| [Rungs without members lose their call](bugs/rungs-without-members-lose-their-call.md) | A bug of a fix, fixed. |
+| [A repeat after a loss ends a restored bump](bugs/repeat-after-a-loss-ends-a-restored-bump.md) | A bug of the node, open until stage 5. |
+| Under a wrong clock, a disarming can have a lower stamp than the firing before it | The node is right, and its stamps are not. So the audit does not ask whether a fired record was disarmed. |
+| Two bumps of one record can have the same stamp | The same. It does not ask which of them left a remainder. |
+| A group's lost entries come before the resumed group's, whatever the stamps | The same. One story runs without it. |
+| A restore raises stamps, so that a call seems to repeat itself | The audit follows those. |
+| A fired record stays beside the row of its next arming | The ledger would have one awake call. Both come to the same. |
+
+Those five are the work of stages 2 and 4, and no new rules. The lost entries show that a ceiling beside each member's key is not enough: a resumed group never saw the stamps that it lost. That becomes part of the limit on wrong clocks.
+
+## A fact's bytes
+
+Nothing writes these yet. They come with `ferro data 3`, in the one change of format. Integers are little-endian, and a list starts with its length as a varint.
+
+| Field | Bytes | |
+|---|--:|---|
+| Version | 1 | 8 |
+| Stamp | 8 | It never changes. |
+| Kind | 1 | 0 submission, 1 arming, 2 firing, 3 abandonment, 4 disarming |
+| Account | varint | 0 is the wallet of `wallet_auth`, and 1 the strangers. The accounts' file gives each name its number, which is never used again. |
+| Call id | 16 | Drawn by the gateway or the lone node. A retry has the same. Zero for a firing. |
+| The kind's fields | | Below |
+| Extensions | | Tag, varint length and value, ended by a tag of 0. An unknown tag is refused. |
+
+| Kind | Fields |
+|---|---|
+| Submission | A byte for payment or package, the members, the rungs with their priorities, the priority, and a varint for the value of each coin that none of those creates, in the order of inputs |
+| Arming | The same, with each value raised by one so that 0 is unknown. Then the height, and the awaited txids. |
+| Firing | The arming's stamp, and the start of its count: parents, least height and locked height |
+| Abandonment | The txid, the height, and a byte that says whether it is for every account, as the operator's is |
+| Disarming | The funding outpoint, and that byte |
+
+| Tag | Extension | On |
+|--:|---|---|
+| 1 | Label: up to 64 bytes of UTF-8 | Submissions and armings |
+| 2 | Deadline: a height | Submissions. A ladder must have it. |
+| 3 | Deadline: blocks after the start | Armings. A ladder must have it. |
+| 4 | Goal: 1 for the parents, 2 for a rung whose parents had confirmed. Absent for the rung. | Ladders |
+| 5 | Funding outpoint | Armings |
+| 6 | Slot, of up to 64 bytes, and an 8-byte sequence | Armings |
+| 7 | Premise: a coin and its spender | Abandonments |
+
+A repeat is a fact of its own, so its label, deadline and goal are the ones that count. A slot needs one more rule: an arming is ended by any of its account and slot with a higher sequence, earlier or later. A slot is then a subject, as a channel is, and that arming may not be forgotten while its channel is open.
+
+What a node observes stays under the next key, as *notes*: ancestors, lighter witnesses, a ladder's progress and a conflict's block. Copies merge by the union, the lightest and the highest.
+
+| An old value | Is read as |
+|---|---|
+| A body of versions 4 to 7 | A submission or an abandonment, with its timestamp |
+| With `repeats_since` | Also a submission at that stamp |
+| With a fuse | An arming at `armed_at`, and a firing at its timestamp |
+| A remainder | A call that ends nothing, and keeps its `beaten` |
+| An ended flag | Final, since its cause may be forgotten |
+| `seen` | A condition that only the reader of old facts keeps |
+| An armed row, and a tombstone | An arming, and an abandonment or a disarming |
+
+[`audit/reading.rs`](../crates/saved/src/audit/reading.rs) is the start of that reader.
+
+## The stages to come
+
+Each lands alone, passes every case, and leaves less code than it found. Run the audit at each, and take out the exception that the stage has cured.
+
+| Stage | Needs | What to do | What goes |
+|---|---|---|---|
+| 2. One stamp | | `Sequencer::timestamp` rises above every stamp of the catalog, the table and any import. A ceiling ten seconds ahead goes in the file beside the key, and a start begins above it. Rows and firings take their stamps from it too. | `lifting`, `fork`, `rise_above_kin`, `watch/{lifting, ties, order}`, `first_index`, the second test of stamps in `may_be_meant_for`, and the audit's `follow_lifts`, `has_tie` and blindness to disarmings |
+| 3. Call ids | The format | A retry that finds its id succeeds. Any other call is void if it has not seen an acknowledged call among its kin. | `Lateness`, `knew_arming_of`, `awaits_first_call`, `is_in_doubt` |
+| 4. Armed records are facts | 2 | A firing writes a few dozen bytes, and moves the call from the small index to the catalog. | `disarming`, `misfirings`, `member/firings`, the fired copies |
+| 5. Endings are derived | 2 | Every way in calls `Ledger::add`. The catalog has an entry for each part, and standings are cached with the last serial that they cover. Keep `telling_coins`, or a loop of bumps is quadratic. | `Survey`, `supersede`, `remainder`, `survivors`, `beaten`, `calls/salvage`, and the audit |
+| 6. The outbox | 3, 5 | A parked call is a command that goes to the leader's ordinary judge. | `rule`, `rule_own` |
+| 7. The specification | 4, 5 | Sections 4 and 5 shrink to under 2,700 words. | |
+
+Stage 3 was not taken now. An id must outlast a change of leader, so it has to be in the log's entries and in the records, and that is a change of format.
+
+The budget is 7,150 lines in place of 11,449. Users will notice four things. A merge from an unrelated store goes by stamps. A wrong clock can misorder a call that is made before a restore, if the key's directory was lost too. A stamp can be ahead of the clock, so no timer may read one. And a remainder is exported as its whole call.
