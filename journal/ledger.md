@@ -33,7 +33,7 @@ Work was to stop here if the rules needed more than two additions beyond the one
 |---|---|
 | A repeat supersedes nothing | [The rule for repeats](bugs/repeat-of-a-ladder-ends-its-bump.md). Its first call is a fact too, and has done the ending. So no fact needs `repeats_since`, which the reader turns into a second fact. |
 | 1. One account's calls neither repeat nor supersede another's | The first model had no strangers. |
-| 2. An ancestor is withheld only if the *last* call to save it has lost it | The first model withheld what any call had lost, and was never compared with a node on that. A batch of random payments showed an ancestor that one record had lost and a later one still offered. |
+| 2. An ancestor is withheld only if the bump has left it in *no* call | The first model withheld what any call had lost, and was never compared with a node on that. A batch of random payments showed an ancestor that one record had lost and a later one still offered. The node's own rule, to go by the last call that saved it, made forgetting noticed in 16 histories of 1,000. |
 
 The first rule for forgetting asked only whether the wanted calls would notice. With the rule for repeats it failed 10 histories of 1,000, since a superseded call is what shows that a later one is a repeat. The first call of a run now stays until a removal follows it. A quota or a burial may still force it out, as today.
 
@@ -46,8 +46,8 @@ Its properties now run on the crate, with `FERRO_HISTORIES=1000 cargo test -p fe
 | Property | Failures in 1,000 | The planted fault | Failures with it |
 |---|--:|---|--:|
 | Any order of facts gives the same | 0 | An ending is stored for good | 377 |
-| Restores undo no call | 0 | Stamps have no ceiling | 239 |
-| Forgetting is never noticed | 0 | Any ended call is forgotten | 400 |
+| Restores undo no call | 0 | Stamps have no ceiling | 238 |
+| Forgetting is never noticed | 0 | Any ended call is forgotten | 352 |
 | A repeat ends nothing | 0 | It is abandoned first | 656 |
 
 `Ledger::forget` compares two whole views. A node needs the same test on one fact's kin alone.
@@ -60,6 +60,7 @@ It reads a store's records and rows as facts, without their flags. A wanted reco
 |---|---|
 | [A restored bump leaves an abandoned ladder](bugs/restored-bump-leaves-an-abandoned-ladder.md) | A bug of the node, fixed. A random test had excused it. |
 | [Rungs without members lose their call](bugs/rungs-without-members-lose-their-call.md) | A bug of a fix, fixed. |
+| [An abandoned record hides a beaten ancestor](bugs/abandoned-record-hides-a-beaten-ancestor.md) | A bug of the node, fixed. It was the cause of those 16. |
 | [A repeat after a loss ends a restored bump](bugs/repeat-after-a-loss-ends-a-restored-bump.md) | A bug of the node, open until stage 5. |
 | Under a wrong clock, a disarming can have a lower stamp than the firing before it | The node is right, and its stamps are not. So the audit does not ask whether a fired record was disarmed. |
 | Two bumps of one record can have the same stamp | The same. It does not ask which of them left a remainder. |

@@ -30,10 +30,14 @@ pub struct Standing {
 
 /// Replays the later facts over a call. Nothing is left of one that saves nothing.
 pub fn standing(call: &Fact, facts: &Facts) -> Standing {
+    standing_at(Stamp(u64::MAX), call, facts)
+}
+
+fn standing_at(stamp: Stamp, call: &Fact, facts: &Facts) -> Standing {
     let Some(save) = call.save() else { return Standing::default() };
     let (mut parts, mut beaten) = (BTreeSet::from([save.whole.clone()]), BTreeSet::new());
     let mut asleep = save.arming();
-    for fact in facts.kin(call).into_iter().filter(|fact| ***fact > *call) {
+    for fact in facts.kin(call).into_iter().filter(|fact| ***fact > *call && fact.stamp <= stamp) {
         match &fact.what {
             What::Fire(armed_at) if *armed_at == call.stamp => asleep = None,
             What::Disarm(funding) if asleep.is_some_and(|it| it.funding == Some(*funding)) => {
@@ -62,17 +66,24 @@ pub fn standing(call: &Fact, facts: &Facts) -> Standing {
     Standing { is_asleep: asleep.is_some() && !parts.is_empty(), parts, beaten }
 }
 
-/// The members and ancestors that a call must not offer: the last call to save each has lost it to a later bump.
+/// The members and ancestors that a call must not offer: a later bump has left each in no call, and none has saved
+/// it since.
 pub fn withheld(call: &Fact, facts: &Facts) -> BTreeSet<Txid> {
     let Some(save) = call.save() else { return BTreeSet::new() };
     let since = first_stamp(call, facts);
     let is_withheld = |txid: &Txid| {
-        let saves = |it: &Save| it.account == save.account && it.whole.has(*txid);
-        let holders = facts.about([Subject::Tx(*txid)]).into_iter().rev();
-        let mut standings =
-            holders.filter(|it| it.save().is_some_and(saves)).map(|it| standing(it, facts));
-        let last = standings.find(|standing| !standing.is_asleep).unwrap_or_default();
-        last.beaten.iter().any(|(beaten, at)| beaten == txid && *at > since)
+        let mut holders = facts.about([Subject::Tx(*txid)]);
+        holders.retain(|it| it.save().is_some_and(|it| it.account == save.account));
+        let keeps = |holder: &Fact, beaten_at: Stamp| match holder.save() {
+            Some(it) if holder.stamp > beaten_at => {
+                it.origin == Origin::Submission && it.whole.has_member(*txid)
+            }
+            _ => standing_at(beaten_at, holder, facts).parts.iter().any(|part| part.has(*txid)),
+        };
+        let mut beaten = holders.iter().flat_map(|holder| standing(holder, facts).beaten);
+        beaten.any(|(lost, at)| {
+            lost == *txid && at > since && !holders.iter().any(|it| keeps(it, at))
+        })
     };
     save.whole.members().iter().chain(&save.ancestors).map(Tx::txid).filter(is_withheld).collect()
 }

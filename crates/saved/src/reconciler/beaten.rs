@@ -70,18 +70,27 @@ impl Reconciler {
 }
 
 /// Whether a later call than that of `descendant` has double-spent `tx`, and every record that last had `tx` as
-/// a member is superseded.
+/// a member is superseded, or was abandoned by then.
 fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, StorageError> {
     let catalog = &records.catalog;
     let counts = |entry: &Entry| counts_for(descendant, entry, catalog);
-    if last_rival(tx, descendant, catalog) <= Some(descendant.first_called_at()) {
-        return Ok(false);
-    }
+    let rival = last_rival(tx, descendant, catalog).filter(|it| *it > descendant.first_called_at());
+    let Some(rival) = rival else { return Ok(false) };
     let superseded = records.named(tx.txid(), |entry| counts(entry) && entry.is_superseded).next();
     let Some((_, ended)) = superseded.transpose()? else { return Ok(false) };
-    let carries_on =
+    let may_carry_on =
         |entry: &Entry| counts(entry) && !entry.is_superseded && entry.timestamp >= ended.timestamp;
-    Ok(records.named(tx.txid(), carries_on).next().transpose()?.is_none())
+    for found in records.named(tx.txid(), may_carry_on) {
+        let (_, holder) = found?;
+        let ends_it_before = |entry: &Entry| {
+            entry.kind == RecordKind::Abandonment
+                && (holder.timestamp..rival).contains(&entry.timestamp)
+        };
+        if holder.names().all(|txid| records.named(txid, ends_it_before).next().is_none()) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 /// Whether a wanted record has `tx` as a member, from a call that came after every call that double-spent it.

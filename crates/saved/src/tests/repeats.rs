@@ -260,6 +260,20 @@ fn an_earlier_copy_gives_its_lighter_witness() {
 }
 
 #[test]
+fn a_record_that_was_abandoned_before_a_bump_keeps_no_ancestor_from_being_beaten() {
+    let (mut rig, child) = (rig(), doubling().remove(0));
+    let (other, bump) =
+        (spend(&[Utxo::of(&parent(), 1)], 1_000).build(), spend(&[coin(0)], 9_000).build());
+    for txs in [&[&parent()][..], &[&parent(), &other], &[&child]] {
+        rig.submit(txs).unwrap();
+    }
+    for call in [Request::Abandon(other.txid()), lone(&bump), Request::Abandon(bump.txid())] {
+        rig.answer(call);
+    }
+    assert_eq!(rig.offered_among(&[parent()]), None);
+}
+
+#[test]
 fn a_beaten_ancestor_is_withheld_although_this_pool_has_it() {
     let (mut home, mut spare, child) = (rig(), rig(), doubling().remove(0));
     let bump = spend(&[coin(0)], 9_000).build();
