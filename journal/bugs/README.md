@@ -8,10 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-697 of 719 are fixed, and 13 are physical limits.
+702 of 725 are fixed, and 13 are physical limits.
 
 ## Open
 
+- After a lost disk, an old ladder that is sent again before the restore can end its own bump. Restore first, or send the bump again too. ([Details](repeat-after-a-loss-ends-a-restored-bump.md))
 - If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back takes the ladder to its top within seconds. Submit such a transaction in a call of its own. ([Details](returning-rival-of-a-side-member-tops-a-ladder.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -78,6 +79,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [records-grow-in-a-reorganization](records-grow-in-a-reorganization.md) | 1 | lost data, crash or hang, security | fixed |
 | [refill-never-finishes](refill-never-finishes.md) | 1 | lost data, broken promise | fixed |
 | [refilled-member-revives-a-disarmed-record](refilled-member-revives-a-disarmed-record.md) | 1 | lost data | fixed |
+| [repeat-after-a-loss-ends-a-restored-bump](repeat-after-a-loss-ends-a-restored-bump.md) | 1 | lost data | **open** |
 | [repeat-drops-saved-ancestors](repeat-drops-saved-ancestors.md) | 1 | lost data | fixed |
 | [repeat-keeps-a-forged-rung](repeat-keeps-a-forged-rung.md) | 1 | lost data, wrong answer | fixed |
 | [repeat-of-a-ladder-ends-its-bump](repeat-of-a-ladder-ends-its-bump.md) | 1 | lost data | fixed |
@@ -89,8 +91,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
 | [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | fixed |
 | [restored-abandoned-copy-ends-a-later-arming](restored-abandoned-copy-ends-a-later-arming.md) | 1 | lost data | fixed |
+| [restored-bump-leaves-an-abandoned-ladder](restored-bump-leaves-an-abandoned-ladder.md) | 1 | lost data | fixed |
 | [restored-fee-coin-payment-ends-a-fired-justice](restored-fee-coin-payment-ends-a-fired-justice.md) | 1 | lost data | fixed |
 | [returning-member-pays-an-ended-ladder](returning-member-pays-an-ended-ladder.md) | 1 | lost data | fixed |
+| [rungs-without-members-lose-their-call](rungs-without-members-lose-their-call.md) | 1 | lost data | fixed |
 | [runs-vouch-for-an-older-store](runs-vouch-for-an-older-store.md) | 1 | lost data | fixed |
 | [second-restore-misses-the-fork](second-restore-misses-the-fork.md) | 1 | lost data | fixed |
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
@@ -134,6 +138,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unverified-bytes-get-a-node-banned](unverified-bytes-get-a-node-banned.md) | 1 | security, broken promise | fixed |
 | [waiting-child-of-a-hidden-parent-stops-the-electrum-index](waiting-child-of-a-hidden-parent-stops-the-electrum-index.md) | 1 | security, crash or hang | fixed |
 | [waiting-record-is-replaced-for-nothing](waiting-record-is-replaced-for-nothing.md) | 1 | security, broken promise | fixed |
+| [abandoned-record-hides-a-beaten-ancestor](abandoned-record-hides-a-beaten-ancestor.md) | 1 | wrong answer | fixed |
 | [batch-brings-back-a-bumped-payment](batch-brings-back-a-bumped-payment.md) | 1 | wrong answer | fixed |
 | [checksums-accept-foreign-pages](checksums-accept-foreign-pages.md) | 1 | wrong answer | fixed |
 | [childs-record-brings-back-a-bumped-payment](childs-record-brings-back-a-bumped-payment.md) | 1 | wrong answer | fixed |
@@ -341,6 +346,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [outage-shortens-a-ladders-hold](outage-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |
 | [paging-skips-across-nodes](paging-skips-across-nodes.md) | 2 | wrong answer | fixed |
+| [parked-repeat-need-not-pay](parked-repeat-need-not-pay.md) | 2 | wrong answer | fixed |
 | [paused-gateway-forgets-hearsay](paused-gateway-forgets-hearsay.md) | 2 | wrong answer | fixed |
 | [peerless-node-overrules-a-status](peerless-node-overrules-a-status.md) | 2 | wrong answer | fixed |
 | [peerless-node-wins-a-read-by-finding](peerless-node-wins-a-read-by-finding.md) | 2 | wrong answer | fixed |
@@ -383,6 +389,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unanswered-withdrawal-leaves-a-pin-standing](unanswered-withdrawal-leaves-a-pin-standing.md) | 2 | wrong answer | fixed |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [unused-quota-of-zero-fails-health](unused-quota-of-zero-fails-health.md) | 2 | wrong answer | fixed |
+| [waiting-child-misses-its-ancestors-bump](waiting-child-misses-its-ancestors-bump.md) | 2 | wrong answer | fixed |
 | [waiting-remainder-says-no-builder-holds-it](waiting-remainder-says-no-builder-holds-it.md) | 2 | wrong answer | fixed |
 | [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
 | [wiped-node-answers-an-old-cursor](wiped-node-answers-an-old-cursor.md) | 2 | wrong answer | fixed |

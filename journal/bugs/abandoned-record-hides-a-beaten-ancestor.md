@@ -16,7 +16,7 @@ An ancestor counted as beaten only if every later record that had it was superse
 
 ## Fix
 
-A record that was abandoned before the bump has no say.
+A record that was abandoned before the bump has no say. But one that had taken the ancestor over from the superseded record still has, since it shows that nothing was lost there. The first form of this fix left that out, and the audit failed it in seeds 308 and 4331.
 
 ## Cost
 

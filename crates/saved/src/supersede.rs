@@ -73,7 +73,8 @@ pub(super) fn supersedes(
     earlier: &Record,
     value_sat: impl Fn(&OutPoint) -> Option<u64>,
 ) -> bool {
-    margin_sat(later, (earlier, 0), value_sat).is_some_and(|margin_sat| margin_sat > 0)
+    may_be_meant_for(later, earlier)
+        && margin_sat(later, (earlier, 0), value_sat).is_some_and(|margin_sat| margin_sat > 0)
 }
 
 /// Whether every rung of `later` double-spends some transaction that `earlier` has submitted.
@@ -82,8 +83,8 @@ pub(super) fn beats_a_member(later: &Record, earlier: &Record) -> bool {
     earlier.submitted_txs().any(|tx| spends.covers(tx) && later.find(&tx.txid()).is_none())
 }
 
-/// How much more `later` pays than this rung of `earlier`, if nothing but its fee can keep it from
-/// superseding that.
+/// How much more `later` pays than this rung of `earlier`, if nothing but its fee and the order of their calls
+/// can keep it from superseding that.
 ///
 /// The coins that both sides spend add the same to both fees, so their values are not needed.
 /// `value_sat` is asked only for a coin that `later` leaves out, and that neither record creates.
@@ -92,10 +93,7 @@ pub(super) fn margin_sat(
     (earlier, rung): (&Record, usize),
     value_sat: impl Fn(&OutPoint) -> Option<u64>,
 ) -> Option<i128> {
-    if !may_be_meant_for(later, earlier)
-        || later.submitter != earlier.submitter
-        || !later.may_follow(earlier)
-    {
+    if later.submitter != earlier.submitter || !later.may_follow(earlier) {
         return None;
     }
     let new = new_members(later, earlier);
@@ -130,7 +128,7 @@ pub(super) fn margin_sat(
 /// Whether `later` may have been meant for `earlier`. A repeat is no new wish: it has a higher stamp, but ends only
 /// what its first call could have ended. A call that was held up is stamped when it arrives, so if the stamps are in
 /// the wrong order, they say nothing.
-fn may_be_meant_for(later: &Record, earlier: &Record) -> bool {
+pub(super) fn may_be_meant_for(later: &Record, earlier: &Record) -> bool {
     let is_first_call = later.first_called_at() == later.timestamp;
     later.is_of_a_call()
         && (later.fuse.is_none() && (is_first_call || later.timestamp < earlier.timestamp)

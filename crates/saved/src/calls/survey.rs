@@ -15,7 +15,7 @@ use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Submitter};
 use crate::records::Records;
 use crate::remainder::Survivors;
-use crate::supersede::{beats_a_member, margin_sat, supersedes};
+use crate::supersede::{beats_a_member, margin_sat, may_be_meant_for, supersedes};
 
 /// The committed records that bear on one.
 #[derive(Debug, Default)]
@@ -149,6 +149,15 @@ impl Survey {
             let (entry, rival) = (&catalog[slot], records.get(slot)?);
             let outbids =
                 |rung: u8| Some(margin_sat(record, (&rival, rung.into()), value_sat)? > 0);
+            if !may_be_meant_for(record, &rival) {
+                // A repeat ends nothing new, but must pay for what it would replace.
+                let is_judged = record.fuse.is_none() && !record.is_remainder;
+                self.pays_too_little |= is_judged
+                    && entry.is_open()
+                    && !is_later(entry)
+                    && outbids(entry.logged_rung) == Some(false);
+                continue;
+            }
             match (outbids(0), is_later(entry)) {
                 (None, _) | (Some(false), true) => {}
                 (Some(true), true) => self.spares.push(slot),
@@ -163,23 +172,31 @@ impl Survey {
                 }
             }
         }
-        let contested = later.iter().filter(|(_, slot)| {
-            let entry = &catalog[*slot];
-            let is_of_a_call = entry.is_wanted() && !entry.was_armed && !entry.is_remainder;
-            is_of_a_call
-                && entry.submitter == record.submitter
-                && double_spenders.contains(slot)
-                && !self.spares.contains(slot)
-        });
-        for entry in Vec::from_iter(contested.map(|(_, slot)| &catalog[*slot])) {
-            match is_in_doubt(entry, reconciler, cx) {
-                true => self.precedes_adopted |= record.timestamp < entry.timestamp,
-                false => self.contests_later = true,
-            }
-        }
+        let rivals = later.iter().map(|(_, slot)| *slot).filter(|it| double_spenders.contains(it));
+        self.note_contested(record, rivals, reconciler, cx);
         self.ends.sort_unstable();
         self.ends.dedup();
         Ok(())
+    }
+
+    /// Looks at the records of later calls that `record` double-spends.
+    fn note_contested(
+        &mut self,
+        record: &Record,
+        rivals: impl Iterator<Item = RecordSlot>,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) {
+        for slot in rivals.filter(|slot| !self.spares.contains(slot)) {
+            let entry = &reconciler.records.catalog[slot];
+            let is_of_a_call = entry.is_wanted() && !entry.was_armed && !entry.is_remainder;
+            if is_of_a_call && entry.submitter == record.submitter {
+                match is_in_doubt(entry, reconciler, cx) {
+                    true => self.precedes_adopted |= record.timestamp < entry.timestamp,
+                    false => self.contests_later = true,
+                }
+            }
+        }
     }
 
     /// An open record has remainders if a conflict of it was undone. What `bump` ends of it must not go on in those.

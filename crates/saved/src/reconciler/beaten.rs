@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::reconciler::{Judged, Reconciler};
 use crate::record::{Record, RecordKind, Timestamp};
 use crate::records::Records;
+use crate::supersede::beats_a_member;
 
 impl Reconciler {
     /// Notes in a record which of its ancestors have been [beaten](Record::beaten) since it was saved, and
@@ -86,7 +87,11 @@ fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, St
             entry.kind == RecordKind::Abandonment
                 && (holder.timestamp..rival).contains(&entry.timestamp)
         };
-        if holder.names().all(|txid| records.named(txid, ends_it_before).next().is_none()) {
+        // What has taken `tx` over from `ended` shows that it was not lost there.
+        let has_taken_over = holder.is_remainder || beats_a_member(&holder, &ended);
+        if has_taken_over
+            || holder.names().all(|txid| records.named(txid, ends_it_before).next().is_none())
+        {
             return Ok(false);
         }
     }

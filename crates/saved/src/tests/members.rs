@@ -120,6 +120,11 @@ impl Rig {
         assert!(!member.saved.has_unlogged());
     }
 
+    pub(super) fn take_notes_of(&mut self, member: &mut Self) {
+        assert!(!member.log().notes.is_empty());
+        self.log().notes.append(&mut member.log().notes);
+    }
+
     pub(super) fn deliver_notes(&mut self) {
         for note in std::mem::take(&mut self.log().notes) {
             self.with(|saved, cx| saved.handle_note(NodeId([0; 32]), &note, cx));

@@ -103,6 +103,22 @@ fn a_ladder_that_is_sent_again_after_a_loss_ends_no_restored_bump() {
 }
 
 #[test]
+fn a_parked_repeat_is_not_adopted_unless_it_pays_for_its_bump() {
+    let (mut leader, mut member) = (Rig::leader(), Rig::leader());
+    leader.answer(ladder(&[parent()], &doubling()));
+    leader.answer(lone(&rungs(&[1], &[90_000])[0]));
+    member.now = leader.now;
+    member.route(ladder(&[parent()], &doubling()), leader.saved.highest_index(), true);
+    member.run_for(Duration::from_millis(10));
+    assert_eq!(member.saved.stats().parked, 1);
+    // Its request leaves before it has the entries that its call knew of.
+    member.run_for(Duration::from_millis(300));
+    leader.take_notes_of(&mut member);
+    leader.commit();
+    assert_eq!(leader.state(&doubling()[0]), None);
+}
+
+#[test]
 fn a_ladder_that_was_abandoned_is_a_new_wish() {
     for is_at_once in [false, true] {
         for mut rig in lone_and_leader() {
