@@ -54,7 +54,7 @@ Its properties now run on the crate, with `FERRO_HISTORIES=1000 cargo test -p fe
 
 ## The audit
 
-It reads a store's records and rows as facts, without their flags. A wanted record must stand among the facts that are stored now, and an ended one must not among all that were ever stored. Each part that a bump leaves must have been saved, and `beaten` must agree with `withheld`. It runs whenever a story of `saved` with at most 64 records comes to rest, and at each step of the models of one node, the tower and the twins. It skips a member that has parked records, since those are no facts yet.
+It reads a store's records and rows as facts, without their flags. A wanted record must stand among the facts that are stored now, and an ended one must not among all that were ever stored. Each part that a bump leaves must have been saved, and `beaten` must agree with `withheld`. It runs whenever a story of `saved` with at most 64 records comes to rest, and at each step of the models of one node, the tower and the twins. It also runs on the backups of the four releases that had them, where it finds nothing, but not on their directories. It skips a member that has parked records, since those are no facts yet.
 
 | It found | Verdict |
 |---|---|

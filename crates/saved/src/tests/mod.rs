@@ -23,6 +23,7 @@ mod remainders;
 mod repeats;
 mod restores;
 mod salvage;
+mod samples;
 mod scenarios;
 mod strangers;
 
