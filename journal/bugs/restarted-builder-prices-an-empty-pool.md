@@ -18,10 +18,11 @@ A pool starts empty. The builder waited for its peers' pools before it made a bl
 ## Fix
 
 A heartbeat says how far the pool has refilled: partly, as far as the next block, or wholly. A listener raises a partial report to that builder's last whole one. It keeps the price of the next block only on the same tip, and otherwise counts no report.
-The builder's own estimate goes by the other builders meanwhile. A node that has nothing to go by answers -28.
+The builder's own estimate goes by the other builders meanwhile. A node that has nothing to go by holds the call for up to 10 s, and then answers -28.
+At first it answered -28 at once. `ferro faucet` then failed right after `ferro status --wait`, which the test of TLS showed.
 
 Two simpler ways were rejected. A builder could call itself unready meanwhile, but relays' readiness and delivery wait for that word. And the wait before the first block covers only one block's worth, so far targets would still collapse.
 
 ## Cost
 
-Estimates at a lone builder are -28 for 2 s after a start, and for far targets until half of its peers' pools have been read, or 30 s more. A pause keeps the pool, so it changes no report.
+Estimates at a lone builder wait for 2 s after a start, and for far targets until half of its peers' pools have been read, or 30 s more. A pause keeps the pool, so it changes no report.

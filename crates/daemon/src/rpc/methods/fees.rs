@@ -1,15 +1,21 @@
 //! What to pay.
 
-use ferro_node::Confidence;
+use std::time::Duration;
+
+use ferro_node::{Confidence, Node, Unready};
 use serde::Serialize;
+use tokio::time::{Instant, sleep};
 
 use crate::rpc::amount::Coins;
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Plan};
+use crate::rpc::plan::{Answer, Plan, when_ready};
 
 const MAX_TARGET_BLOCKS: u32 = 1_008;
+/// A restarted builder is healthy before its pool has refilled, and some wallets do not start without an estimate.
+const WAIT_FOR_REFILL: Duration = Duration::from_secs(10);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 pub(super) const METHODS: &[Method] = &[Method {
     name: "estimatesmartfee",
@@ -48,9 +54,18 @@ fn estimatesmartfee(args: &Args) -> Result<Plan, RpcError> {
             return Err(Code::InvalidParameter.because(choices));
         }
     };
-    Ok(Plan::read(move |node| {
-        let estimate = node.estimate_feerate(blocks as usize, confidence);
-        let feerate = Coins::at_least_per_kvb(estimate.map_err(RpcError::not_ready)?);
-        Answer::of(Estimate { feerate, blocks })
+    let estimate = move |node: &Node| Ok(node.estimate_feerate(blocks as usize, confidence));
+    Ok(Plan::task(move |backend| async move {
+        let (node, until) = (&backend.questions[backend.role], Instant::now() + WAIT_FOR_REFILL);
+        loop {
+            match node.read(when_ready(estimate)).await?? {
+                Ok(feerate) => {
+                    let feerate = Coins::at_least_per_kvb(feerate);
+                    return Answer::of(Estimate { feerate, blocks });
+                }
+                Err(Unready::Refilling) if Instant::now() < until => sleep(POLL_PERIOD).await,
+                Err(why) => return Err(RpcError::not_ready(why)),
+            }
+        }
     }))
 }
