@@ -54,13 +54,14 @@ Its properties now run on the crate, with `FERRO_HISTORIES=1000 cargo test -p fe
 
 ## The audit
 
-It reads a store's records and rows as facts, without their flags. A wanted record must stand among the facts that are stored now, and an ended one must not among all that were ever stored. Each part that a bump leaves must have been saved, and `beaten` must agree with `withheld`. It runs whenever a story of `saved` with at most 64 records comes to rest, and at each step of the models of one node, the tower and the twins. It also runs on the backups of the four releases that had them, where it finds nothing, but not on their directories. It skips a member that has parked records, since those are no facts yet.
+It reads a store's records and rows as facts, without their flags. A wanted record must stand among the facts that are stored now, and an ended one must not among all that were ever stored. Each part that a bump leaves must have been saved, and `beaten` must agree with `withheld`. It runs whenever a story of `saved` with at most 64 records comes to rest, and at each step of the models of one node, the tower and the twins. It also runs on the backups of the four releases that had them, where it finds nothing, but not on their directories. It skips a member that has parked records, since those are no facts yet, and a model's node whose disk takes no writes.
 
 | It found | Verdict |
 |---|---|
 | [A restored bump leaves an abandoned ladder](bugs/restored-bump-leaves-an-abandoned-ladder.md) | A bug of the node, fixed. A random test had excused it. |
 | [Rungs without members lose their call](bugs/rungs-without-members-lose-their-call.md) | A bug of a fix, fixed. |
 | [An abandoned record hides a beaten ancestor](bugs/abandoned-record-hides-a-beaten-ancestor.md) | A bug of the node, fixed. It was the cause of those 16. |
+| [A rival makes a wanted parent beaten](bugs/rival-makes-a-wanted-parent-beaten.md) | A bug of the node, fixed but for [one form](bugs/rival-makes-an-abandoned-parent-beaten.md). It took 90,000 steps of fresh seeds. |
 | [A repeat after a loss ends a restored bump](bugs/repeat-after-a-loss-ends-a-restored-bump.md) | A bug of the node, open until stage 5. |
 | Under a wrong clock, a disarming can have a lower stamp than the firing before it | The node is right, and its stamps are not. So the audit does not ask whether a fired record was disarmed. |
 | Two bumps of one record can have the same stamp | The same. It does not ask which of them left a remainder. |

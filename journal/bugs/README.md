@@ -8,12 +8,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-702 of 725 are fixed, and 13 are physical limits.
+703 of 727 are fixed, and 13 are physical limits.
 
 ## Open
 
 - After a lost disk, an old ladder that is sent again before the restore can end its own bump. Restore first, or send the bump again too. ([Details](repeat-after-a-loss-ends-a-restored-bump.md))
 - If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back takes the ladder to its top within seconds. Submit such a transaction in a call of its own. ([Details](returning-rival-of-a-side-member-tops-a-ladder.md))
+- If a wallet abandons a parent and double-spends it with a rival that adds a coin, a child that was saved apart can go on waiting after that rival has gone. Submit the parent again. ([Details](rival-makes-an-abandoned-parent-beaten.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
@@ -369,6 +370,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [resumegroup-denies-commits](resumegroup-denies-commits.md) | 2 | wrong answer | fixed |
 | [retried-refusal-reorders-a-batch](retried-refusal-reorders-a-batch.md) | 2 | wrong answer | fixed |
 | [returning-member-says-a-fired-justice-ended](returning-member-says-a-fired-justice-ended.md) | 2 | wrong answer | fixed |
+| [rival-makes-a-wanted-parent-beaten](rival-makes-a-wanted-parent-beaten.md) | 2 | wrong answer | fixed |
+| [rival-makes-an-abandoned-parent-beaten](rival-makes-an-abandoned-parent-beaten.md) | 2 | wrong answer | **open** |
 | [salvage-revives-a-refused-payment](salvage-revives-a-refused-payment.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
 | [snapshot-forgets-what-blocks-cost](snapshot-forgets-what-blocks-cost.md) | 2 | wrong answer | fixed |

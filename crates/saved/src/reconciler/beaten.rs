@@ -70,8 +70,8 @@ impl Reconciler {
     }
 }
 
-/// Whether a later call than that of `descendant` has double-spent `tx`, and every record that last had `tx` as
-/// a member is superseded, or was abandoned by then.
+/// Whether a later call than that of `descendant` has double-spent `tx`, no wanted record has it, and every
+/// record that last had it is superseded, or was abandoned by then.
 fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, StorageError> {
     let catalog = &records.catalog;
     let counts = |entry: &Entry| counts_for(descendant, entry, catalog);
@@ -79,8 +79,10 @@ fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, St
     let Some(rival) = rival else { return Ok(false) };
     let superseded = records.named(tx.txid(), |entry| counts(entry) && entry.is_superseded).next();
     let Some((_, ended)) = superseded.transpose()? else { return Ok(false) };
-    let may_carry_on =
-        |entry: &Entry| counts(entry) && !entry.is_superseded && entry.timestamp >= ended.timestamp;
+    let may_carry_on = |entry: &Entry| {
+        counts(entry)
+            && (entry.is_wanted() || !entry.is_superseded && entry.timestamp >= ended.timestamp)
+    };
     for found in records.named(tx.txid(), may_carry_on) {
         let (_, holder) = found?;
         let ends_it_before = |entry: &Entry| {

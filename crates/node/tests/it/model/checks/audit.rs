@@ -15,6 +15,11 @@ impl History {
     }
 
     pub(super) fn check_audit(&mut self) -> Result<(), Violation> {
+        // A row that has ended stays until the disk takes its deletion.
+        if !self.has_disk_recovered() {
+            self.note_for_audit();
+            return Ok(());
+        }
         let node = self.rig.node(self.setup.subject());
         let exports = Audit::exports(node.snapshot_saved()).expect("the disk can be read");
         self.audit.check(&exports, node.chain()).map_err(|Disagreement { kind, txs, story }| {
