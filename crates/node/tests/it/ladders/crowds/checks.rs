@@ -2,7 +2,7 @@
 
 use ferro_chain::{ChainView, Tx};
 
-use super::crowd::{Crowd, Ladder, TOP};
+use super::crowd::{Crowd, Ladder, Meeting, TOP};
 use super::venue::Venue;
 use crate::model::Violation;
 
@@ -34,7 +34,9 @@ impl Crowd {
         if self.is_pressing(ladder, chain) {
             let is_out_of_reach =
                 in_the_way.is_some_and(|sat| ladder.rung_to_replace(sat).is_none());
-            let is_met = held.map_or(is_out_of_reach, |rung| rung == TOP);
+            // A reorganization can leave a version 3 parent two children. Each then climbs only by replacing the other.
+            let must_replace = held.is_none() || self.meeting == Meeting::Version3;
+            let is_met = held == Some(TOP) || must_replace && is_out_of_reach;
             (!is_met).then_some("a ladder is not on top for its deadline")
         } else {
             (held.is_none() && in_the_way.is_none()).then_some("a ladder waits for nothing")

@@ -16,7 +16,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::FAR_DEADLINE;
-use crate::model::{Trial, Violation, search};
+use crate::model::{Trial, Violation, replay, search};
 use crowd::{BYSTANDER_SAT, Crowd, Deadline, LAST_BLOCKS, Meeting, TOP};
 use venue::Venue;
 
@@ -26,6 +26,11 @@ const REST_S: u64 = 10;
 #[test]
 fn ladders_that_meet_pay_what_they_must_and_in_time() {
     search::<Crowds>(600);
+}
+
+#[test]
+fn crowds_that_once_failed_pass() {
+    replay::<Crowds>(&[1_000_180, 1_001_409]);
 }
 
 struct Crowds {
@@ -228,6 +233,14 @@ impl Crowds {
             let is_passed_over = (is_left_out || has_top) && crowd.is_due(ladder, venue.chain());
             is_passed_over.then_some(ladder.allowed + 1)
         });
+        // A keeper may take all those steps in one turn, so that no pool is seen between them.
+        if txs.as_ref().is_some_and(Vec::is_empty) {
+            crowd.allow(|crowd, ladder| {
+                let pools = venue.keepers.clone().map(|host| venue.rig.node(host).pool());
+                let rungs = pools.map(|pool| crowd.rung_after_empty_block(ladder, pool));
+                rungs.max()?.filter(|_| crowd.is_due(ladder, venue.chain()))
+            });
+        }
         let block = BlockCall::Generate { payout: Script::faucet(), txs, submit: true };
         venue.rig.call(builder, Call::Block(block));
     }

@@ -43,6 +43,15 @@ impl Crowd {
         self.rung_among(ladder, &|tx| tx == rival || is_left(tx))
     }
 
+    /// The same once an empty block has raised each ladder in this pool by a rung, which may leave a stranger the worst.
+    pub fn rung_after_empty_block(&self, ladder: &Ladder, pool: &Pool) -> Option<usize> {
+        let is_pooled = |tx: &Tx| pool.contains(&tx.txid());
+        let steps = self.ladders.iter().flat_map(|it| it.rungs.windows(2));
+        let climbs = Vec::from_iter(steps.filter(|step| is_pooled(&step[0])));
+        let is_left = |tx: &Tx| is_pooled(tx) && climbs.iter().all(|step| step[0] != *tx);
+        self.rung_among(ladder, &|tx| is_left(tx) || climbs.iter().any(|step| step[1] == *tx))
+    }
+
     fn rung_among(&self, ladder: &Ladder, holds: Holds) -> Option<usize> {
         if ladder.rungs.iter().any(holds) {
             return None;
