@@ -30,6 +30,9 @@ pub trait Log {
     /// Which records this member must show to nobody for now, since the log may have ended them.
     fn restraint(&self) -> Restraint;
 
+    /// Takes the height that deadlines go by, since a rise may call for some [`restraint`](Self::restraint).
+    fn handle_height(&mut self, _height: u32) {}
+
     /// Whether another member is known to judge by a better tip.
     fn lacks_block(&self) -> bool {
         false

@@ -10,6 +10,14 @@ use super::context::Context;
 use super::reconciler::Reconciler;
 
 impl Context<'_> {
+    /// Tells a member's log how near the deadlines are. Call it before any input, so that none is acted on first.
+    pub fn tell_log_of_height(&mut self) {
+        let height = self.log.is_some().then(|| self.reached_height());
+        if let Some((log, height)) = self.log.as_mut().zip(height) {
+            log.handle_height(height);
+        }
+    }
+
     /// Whether this is a member that must leave some records alone for now.
     pub(super) fn is_restrained(&self) -> bool {
         self.restraint() > Restraint::None

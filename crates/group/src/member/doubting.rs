@@ -39,6 +39,8 @@ pub(super) struct Doubt {
     heard_at: Moment,
     /// The end of its last wait after a block.
     listens_until: Moment,
+    /// The height that deadlines were last compared with.
+    height: u32,
     /// What the state last had reason to look at.
     told: Restraint,
 }
@@ -52,6 +54,7 @@ impl Doubt {
             woke_at: now,
             heard_at: now,
             listens_until: now,
+            height: 0,
             told: Restraint::All,
         }
     }
@@ -108,6 +111,13 @@ impl Member {
         // Blocks in a row must not keep a sole survivor waiting for ever.
         if self.now >= self.doubt.listens_until + AFTER_BLOCK && self.has_lost_group() {
             self.doubt.listens_until = self.now + AFTER_BLOCK;
+        }
+    }
+
+    /// The state is about to compare deadlines with this height. Heartbeats can raise it before any block comes.
+    pub fn handle_height(&mut self, height: u32) {
+        if std::mem::replace(&mut self.doubt.height, height) < height {
+            self.handle_block();
         }
     }
 

@@ -31,6 +31,10 @@ impl Log for Group {
         self.member.restraint()
     }
 
+    fn handle_height(&mut self, height: u32) {
+        self.member.handle_height(height);
+    }
+
     fn lacks_block(&self) -> bool {
         self.member.lacks_block()
     }

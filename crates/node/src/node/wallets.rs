@@ -96,6 +96,7 @@ impl Node {
             log: self.group.as_mut().map(|group| group as _),
             clock: self.clock,
         };
+        cx.tell_log_of_height();
         input(&mut self.saved, &mut cx)
     }
 

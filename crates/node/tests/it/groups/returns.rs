@@ -91,6 +91,24 @@ fn a_member_whose_outage_ends_shows_no_rung_of_an_ended_ladder() {
 }
 
 #[test]
+fn a_member_that_gets_heartbeats_before_blocks_shows_no_rung_of_an_ended_ladder() {
+    let (mut group, rungs) = (Group::new(1), rungs_on(&Utxo::genesis(1)));
+    let [leader, other, away] = group.roles();
+    group.call_leader(ladder(&rungs, DEADLINE));
+    group.run_ms(500);
+    [leader, other].into_iter().for_each(|peer| group.rig.cut(away, peer));
+    group.call_leader(Call::Abandon(rungs[0].txid()));
+    // To this member, that is like an outage which falls between two heartbeats.
+    group.run_ms(3_000);
+    group.rig.hosts[away].hears_blocks = false;
+    (0..4).for_each(|_| group.generate(Vec::new()));
+    group.run_ms(200);
+    group.rig.cuts.clear();
+    group.run_ms(5_000);
+    assert_eq!(group.shown(&rungs), Some(0));
+}
+
+#[test]
 fn a_member_that_starts_alone_sends_a_parked_call_at_once_and_then_meets_its_deadlines() {
     let mut group = Group::new(2);
     let [old, new] = [1, 2].map(|coin| rungs_on(&Utxo::genesis(coin)));
