@@ -11,7 +11,9 @@ use ferro_wire::Clock;
 
 use super::ancestors::pooled_tx;
 use super::calls::request::FeeCap;
+use super::disk::sightings::Sightings;
 use super::ladder::base::Heights;
+use super::ladder::goal::Goal;
 use super::log::Log;
 
 /// The parts of the node that saved packages work on.
@@ -92,9 +94,11 @@ impl ClientPackage {
 }
 
 impl Context<'_> {
-    /// Whether a new record may have sightings or a goal. A member of f7429a71 would stop at either.
-    pub(crate) fn is_upgraded(&self) -> bool {
-        self.log.as_deref().is_none_or(|log| log.is_upgraded())
+    /// Drops what a member of f7429a71 would stop at from a record or an armed row, while the group has such a member.
+    pub(crate) fn fit_to_group(&self, goal: &mut Goal, sightings: &mut Option<Box<Sightings>>) {
+        if self.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
+            (*goal, *sightings) = (Goal::Rung, None);
+        }
     }
 
     /// Judges a client's package, with a quote if it is refused, and changes nothing.

@@ -40,9 +40,6 @@ impl Saved {
         if let Ok(parents) = Parents::among(armed.awaited.clone(), &self.reconciler, cx) {
             armed.awaited = parents.missing;
         }
-        if !cx.is_upgraded() {
-            (armed.sightings, armed.goal) = (None, crate::Goal::Rung);
-        }
         let mut change = WatchChange::arm(armed);
         change.batch = batch;
         self.handle_watch(id, change, routing);

@@ -2,13 +2,16 @@
 import itertools
 import threading
 import time
+from contextlib import contextmanager
 
 from harness import CASES, Net, case, happens, need, promise, run_cases, wait
 from ferro import Tx, coin
+from connectors_cases import P2WPKH, Pay
 from courier_cases import metric
-from goal_cases import anchor_ladders, leave_ladder
+from goal_cases import FEES, anchor_ladders, leave_ladder
 from groups_cases import Group, hexes, info, is_success, outcome, role
 from releases import last_release
+from storage_cases import done, packages
 
 CASES.clear()  # those of the imported files
 
@@ -59,8 +62,9 @@ def group_upgrades_a_member_at_a_time_and_loses_no_call():
         group.__exit__()
 
 
-@case
-def anchor_ladder_stops_no_member_that_awaits_its_upgrade():
+@contextmanager
+def group_with_an_old_member():
+    """Yields the group, and then checks that its old member has applied the whole log."""
     with last_release():
         group = Group().__enter__()
     try:
@@ -68,14 +72,47 @@ def anchor_ladder_stops_no_member_that_awaits_its_upgrade():
         for node in group.builder, *upgraded:
             node.stop(), node.again().reaches(1)
         wait(lambda: "leader" in map(role, upgraded), "an upgraded leader", 60)
-        leader, (submitted, armed, _) = group.leader_first(upgraded)[0], anchor_ladders()
-        leave_ladder(group.gateway, [submitted[0]], submitted[1], 100)
-        group.gateway.armladder([armed[0].hex], hexes(armed[1]), 100)
-        wait(lambda: all(group.builder.holds(rungs[0]) for _, rungs in (submitted, armed)), "the first rungs")
+        leader = group.leader_first(upgraded)[0]
+        yield group
         index = info(leader)["applied"]
         promise(happens(lambda: info(old)["applied"] >= index, 10), f"the old member has stopped at {info(old)['applied']} of {index}")
     finally:
         group.__exit__()
+
+
+@case
+def anchor_ladder_stops_no_member_that_awaits_its_upgrade():
+    with group_with_an_old_member() as group:
+        submitted, armed, _ = anchor_ladders()
+        leave_ladder(group.gateway, [submitted[0]], submitted[1], 100)
+        group.gateway.armladder([armed[0].hex], hexes(armed[1]), 100)
+        wait(lambda: all(group.builder.holds(rungs[0]) for _, rungs in (submitted, armed)), "the first rungs")
+
+
+def restore_beside_an_old_member(is_armed):
+    close, change = anchor_ladders()[0][0], Pay([coin(200)], 500, [P2WPKH])
+    rungs = [Pay([close.out(2), change.out(0)], fee, [P2WPKH]) for fee in FEES]
+    with Net(builders=1, relays=0) as (source,), group_with_an_old_member() as group:
+        source.start().reaches(0).mine(1)
+        if is_armed:
+            source.armladder([close.hex], hexes(rungs), 100)
+        else:
+            source.accept(change), leave_ladder(source, [close], rungs, 100)
+        done(packages(source, "backup", source.dir / "backup"))
+        done(packages(group.leader_first()[0], "restore", source.dir / "backup"))
+        if is_armed:
+            group.builder.accept(change)
+        promise(happens(lambda: group.builder.holds(rungs[0]), 20), "the restored ladder was not sent")
+
+
+@case
+def restored_ladder_stops_no_member_that_awaits_its_upgrade():
+    restore_beside_an_old_member(is_armed=False)
+
+
+@case
+def restored_armed_ladder_stops_no_member_that_awaits_its_upgrade():
+    restore_beside_an_old_member(is_armed=True)
 
 
 if __name__ == "__main__":

@@ -430,8 +430,7 @@ fn ladder_record(
     let rung = |child: &Tx| Rung { child: good(child), priority: Priority::default() };
     let rungs = ladder.children.iter().map(rung).collect();
     let terms = Terms::Ladder { rungs, deadline_height: ladder.deadline_height };
-    let rung_is_goal = ladder.rung_is_goal || !cx.is_upgraded();
-    let goal = Goal::of(&ladder.parents, &ladder.children, rung_is_goal, cx.chain);
+    let goal = Goal::of(&ladder.parents, &ladder.children, ladder.rung_is_goal, cx.chain);
     Record { is_verified, goal, ..new_record(origin, terms, members, kept_out, cx) }
 }
 
@@ -491,7 +490,9 @@ fn has_verified(record: &Record, txs: &[Tx]) -> bool {
 }
 
 pub(super) fn body_of(mut record: Record, cx: &Context<'_>) -> (Body, bool) {
-    record.sightings = sightings_of(&record, cx.pool, cx.chain).filter(|_| cx.is_upgraded());
+    record.sightings = sightings_of(&record, cx.pool, cx.chain);
+    // It may be parked, and then reach an older leader in a note.
+    cx.fit_to_group(&mut record.goal, &mut record.sightings);
     let (whole, is_partial) = recently_confirmed(&record, cx.chain);
     (Body::new(record, EncodedTxs::new(&whole)), is_partial)
 }

@@ -247,6 +247,9 @@ impl Changes {
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
         {
+            if !call.is_begun {
+                call.change.fit_to_group(cx);
+            }
             let arming = call.change.next_item().and_then(|item| item.armed()).zip(call.after);
             let is_late = call.change.source == Source::Call
                 && arming.is_some_and(|(armed, after)| is_overtaken(armed, after, line, state.2));

@@ -9,7 +9,7 @@ use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
 use crate::fork::{Fork, Lift};
 use crate::record::Premise;
-use crate::{BatchId, Ending, ImportOutcome, Timestamp};
+use crate::{BatchId, Context, Ending, ImportOutcome, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
 pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
@@ -118,6 +118,14 @@ impl WatchChange {
     #[cfg(test)]
     pub(crate) fn into_unstamped_copy(self) -> Self {
         Self { source: Source::Copy, ..self }
+    }
+
+    pub(super) fn fit_to_group(&mut self, cx: &Context<'_>) {
+        for step in &mut self.steps {
+            if let Step::Add(Stamped(Item::Armed(armed), _), _) = step {
+                cx.fit_to_group(&mut armed.goal, &mut armed.sightings);
+            }
+        }
     }
 
     /// Whether it arms a record that holds this transaction.

@@ -355,7 +355,12 @@ impl Calls {
         }
     }
 
-    pub(super) fn propose(&mut self, entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
+    pub(super) fn propose(&mut self, mut entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
+        if let LogEntry::Save { records, .. } = &mut entry {
+            for (Body { record, .. }, _) in records {
+                cx.fit_to_group(&mut record.goal, &mut record.sightings);
+            }
+        }
         let bytes = entry.encode();
         let index = log(cx).may_judge().then(|| log(cx).propose(bytes.clone()))??;
         let (ticket, reply, size, changing, ladder) = Default::default();
