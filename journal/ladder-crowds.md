@@ -39,3 +39,12 @@ A second reading of three changed checks found two bugs. `is_behind_fellows` was
 ## Through a gateway
 
 `tests/outside/bugs/group_ladder_cases.py` has the cases of fights, locks, deadlines and wide pins on real processes. All five pass, and fail at 5c6418f6. The case of 4,200 refused packages has no such form.
+
+## Two failures that were the model's
+
+A search of 2,000 seeds had two failures. In both the node had followed the specification, and `crowds_that_once_failed_pass` replays them.
+
+| Seed | What happened | What the model now allows |
+|---|---|---|
+| 1001409 | A reorganization left a version 3 parent with two children, on rungs 0 and 7 of equal ladders. Both deadlines were near. The first stayed on rung 0, since any other rung would have to replace its sibling's 384,000 sat too. | A top rung that cannot replace the dearest ladder excused only a ladder that the builder lacked. Under version 3 alone, it now excuses one that is held. |
+| 1000180 | A ladder waited behind two others of 3,000 sat, in a full cluster that also had a stranger's 4,500. An empty block raised those two to 6,000. The stranger was then the worst, and the third outbid it with 8,000. A trace of the decisions showed that order, all in one turn. The events had told of the third climb first. | The model has always allowed that for a pool that it sees, but it looks only between turns. Before an empty block it now also judges each keeper's pool with its ladders one rung higher. |

@@ -35,7 +35,7 @@ Prospects come through a closure. A list would be plainer, but takes 64 dry runs
 
 The second loss is bounded, and the first is not. A record also does not say whether its parents came unconfirmed. For the same reason, a confirmed parent in the call from which a rung takes more than an anchor makes the rung the goal.
 
-A member of f7429a71 stops at an entry that has a goal. The first version missed that a group upgrades one member at a time, and `anchor_ladder_stops_no_member_that_awaits_its_upgrade` showed it. So new ladders also get the rung while a member is known to be that old. One that has never been heard counts as new, or a group with a dead member would overpay unseen.
+A member of f7429a71 stops at an entry that has a goal. The first version missed that a group upgrades one member at a time, and `anchor_ladder_stops_no_member_that_awaits_its_upgrade` showed it. So new ladders also get the rung while a member is known to be that old. One that has never been heard counts as new, or a group with a dead member would overpay unseen. [Restores needed the same](bugs/restore-stops-an-older-member.md).
 
 ## The goal of a repeat
 

@@ -21,7 +21,7 @@ Only a start or a stall begins the wait of 2 s in `crates/group/src/member/doubt
 
 ## Fix
 
-The end of an outage counts as a start. A member that has lost its group waits 2 s again when a heartbeat or a block comes after 4 s with neither. A shorter outage can fall between two heartbeats, so it also waits 0.5 s after any block. A block begins no such wait within 0.5 s of the last one's end, so a row of blocks cannot hold a sole survivor back.
+The end of an outage counts as a start. A member that has lost its group waits 2 s again when a heartbeat or a block comes after 4 s with neither. A shorter outage can fall between two heartbeats, so it also waits 0.5 s after any block. A block begins no such wait within 0.5 s of the last one's end, so a row of blocks cannot hold a sole survivor back. [Heartbeats needed that wait too](heartbeat-makes-a-returning-member-pay.md).
 
 A wait of 2 s after every block was rejected, as too dear for a survivor that has heard the builders throughout.
 
