@@ -8,7 +8,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - Without a courier, the hostile benchmark's worst p99 was 0.89, 1.25 and 0.38 s, against 0.56, 0.50 and 0.58 s at 5c6418f6. Both slow runs were in the class with one honest peer. [The runs](runs/cost-of-fixes.md) have the rest.
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
-- `member_that_was_cut_off_from_all_shows_no_rung_of_an_ended_ladder` failed in 2 runs of 4 on four busy cores, one of them with f7429a71. By reading, its outage can be too short to count, and the member's links then have only 0.5 s to return.
 - The storm `droppers` lost three payments at 1,000 nodes with no courier. Its graph left 22 relays with no honest path. It was not compared with 5c6418f6. A later run had 20 such relays, and was stopped after 25 minutes of CPU.
 - By courier, the hostile benchmark's worst p99 is now that of the reorganization, and 0.55 to 0.94 s against 0.34 to 0.43. By reading, the likeliest cause is 5ab4f944, which moved the benchmark's own polls into the class of work that also connects blocks. The report's time for the last poll would show that.
 - In `ferro throughput --rate 90000 --seconds 8 --seed 951`, on cores that passed a quarter of that, two of 720,727 transactions never reached a sink. The node had accepted them. Sinks do no pool sync, which may be why.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** reading the fix for new ladders in a rolling upgrade
 - **Cases:** `restored_ladder_stops_no_member_that_awaits_its_upgrade`, `restored_armed_ladder_stops_no_member_that_awaits_its_upgrade`
-- **Tests:** none
+- **Tests:** `a_restore_logs_no_goal_while_the_group_has_an_older_member`
 
 ## How it showed
 

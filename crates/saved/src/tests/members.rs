@@ -15,6 +15,7 @@ use crate::{EventKind, LadderSubmission};
 pub(super) struct TestLog {
     is_leading: bool,
     awaits_records: bool,
+    pub has_old_member: bool,
     entries: Vec<Vec<u8>>,
     applied: usize,
     notes: Vec<Vec<u8>>,
@@ -40,6 +41,10 @@ impl Log for TestLog {
 
     fn restraint(&self) -> Restraint {
         Restraint::None
+    }
+
+    fn is_upgraded(&self) -> bool {
+        !self.has_old_member
     }
 
     fn is_complete(&self) -> bool {
@@ -94,7 +99,7 @@ impl Rig {
         self.lead(true);
     }
 
-    fn log(&mut self) -> &mut TestLog {
+    pub(super) fn log(&mut self) -> &mut TestLog {
         self.log.as_mut().expect("it is a member")
     }
 

@@ -57,6 +57,32 @@ fn only_anchors_of_unconfirmed_parents_in_the_call_make_those_the_goal() {
 }
 
 #[test]
+fn a_restore_logs_no_goal_while_the_group_has_an_older_member() {
+    let funding = spend(&[coin(0)], 1_000).build();
+    let commitment = spend(&[Utxo::of(&funding, 0)], 500).outputs(2).anchor().build();
+    let rungs = rungs(spend(&[Utxo::anchor_of(&commitment), coin(1)], 0), 500);
+    for is_armed in [false, true] {
+        let mut home = Rig::new(Limits::default());
+        if is_armed {
+            home.arm_with_goal(&commitment, &rungs, false);
+        } else {
+            assert!(home.relay(&[&funding]));
+            home.save_with_goal(&[&commitment], &rungs, FAR, false);
+        }
+        for (has_old_member, goal) in [(false, "parents"), (true, "rung")] {
+            let mut leader = Rig::leader();
+            leader.log().has_old_member = has_old_member;
+            leader.restore(&home.backup());
+            // So that a firing keeps the goal of its row.
+            leader.log().has_old_member = false;
+            leader.relay(&[&funding]);
+            leader.commit();
+            assert_eq!(leader.goal(), goal, "{is_armed}");
+        }
+    }
+}
+
+#[test]
 fn a_parent_that_an_earlier_call_has_left_is_no_goal() {
     let ((commitment, rungs), mut rig) = (channel(0), relay());
     rig.submit(&[&commitment]).unwrap_err();
