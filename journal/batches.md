@@ -31,6 +31,8 @@ A story also ends where one call fires two records, since they fire in the order
 
 One answer is left open. An armed record that a bump has ended leaves its table within a quarter of a second, and until then one `abandonpackage` of it succeeds where it would later get -5. Nothing is saved either way.
 
+Two more depend on the machine, and came at a load of 250 on 32 cores. An abandonment whose member takes over 300 ms to apply it gets -20 with `committed: true`, which counts as its success. A node that has not heard the deaf builder for 4 s gives -28 in place of a refusal, which counts as any refusal.
+
 ## What it found after the four fixes
 
 | Bug | How |
@@ -40,6 +42,7 @@ One answer is left open. An armed record that a bump has ended leaves its table 
 | [Parking reorders a slow batch](bugs/parking-reorders-a-slow-batch.md) | Seeds 101, 110 and 119, only on busy cores |
 | [A child's record brings back a bumped payment](bugs/childs-record-brings-back-a-bumped-payment.md) | Seed 78 at a full relay, and 1011 in a full group |
 | [An arming passes a void one](bugs/arming-passes-a-void-one-in-its-batch.md) | By reading, while the model was written |
+| [An armed package outbids the ladder that ends it](bugs/bump-with-the-parent-fires-an-armed-ladder.md) | Seed 121 in a group, and there in the single calls |
 | [A bump through another gateway](bugs/bump-through-another-gateway-misses-the-arming.md) | By asking what else leaves `after` behind. It took eight ladders of eight to 1,024,000 sat. |
 
 ## Wrong guesses

@@ -26,6 +26,7 @@ from harness import Net, Tx, coin, happens, need
 LAYOUTS = "full-relay", "relay", "full-group", "group"
 CHANNELS, CALLS = 2, 14
 FAR_HEIGHT = 10_000
+SOME_REFUSAL = "some refusal"
 NO_PARKING = "patience_ms = 10000\n"  # on busy cores a commit can take 100 ms, and a parked call gets no clear answer
 
 
@@ -170,13 +171,29 @@ class Cast:
         return text
 
 
-def answer(reply):
+def answer(reply, is_abandonment):
     if error := reply.get("error"):
+        # Two answers depend on how busy the machine is: a member's disk is slow, or the deaf builder has long been silent.
+        if error["code"] == -20 and (error.get("data") or {}).get("committed") and "behind" in error["data"] and is_abandonment:
+            return None
+        if error["code"] == -28 and "it would refuse this" in error["message"]:
+            return SOME_REFUSAL
+        if error["code"] in (-20, -28):
+            return error["code"], error["message"], error.get("data")
         return error["code"], (error.get("data") or {}).get("reason")
     result = reply["result"]
     if not isinstance(result, dict):
         return result
     return result["package_msg"], sorted(result["tx-results"]), sorted(result.get("replaced-transactions", []))
+
+
+def is_taken(said):
+    """Whether that is a txid or a package's success."""
+    return said.startswith(('["success"', '"t'))
+
+
+def are_alike(one, other):
+    return one == other or json.dumps(SOME_REFUSAL) in (one, other) and not any(is_taken(it) or it.startswith("[-20") for it in (one, other))
 
 
 def specs_in(value):
@@ -212,7 +229,8 @@ class Side:
             wire.is_deaf = False
 
     def make(self, cast, calls):
-        return [cast.in_names(answer(reply)) for reply in self.server.batch([cast.call(*it) for it in calls])]
+        replies = self.server.batch([cast.call(*it) for it in calls])
+        return [cast.in_names(answer(reply, call[0].startswith("abandon"))) for call, reply in zip(calls, replies, strict=True)]
 
     def view(self, cast):
         """Each transaction's `Seen`, and each channel's armed records."""
@@ -300,7 +318,7 @@ def make_singly(side, cast, story, lone_calls):
 def batches_differ(side, cast, steps):
     for calls, answers, view in steps:
         for call, batched, allowed in zip(calls, side.make(cast, calls), answers, strict=True):
-            if batched not in allowed:
+            if not any(are_alike(batched, it) for it in allowed):
                 return f"{call} got {batched} in a batch, and {allowed[0]} singly"
         if not happens(lambda view=view: side.view(cast) == view, 3):
             unlike = [f"{it}: {own} after batches, and {view[it]} singly" for it, own in side.view(cast).items() if own != view[it]]
@@ -316,7 +334,7 @@ def one_batch_fails(side, cast, story):
     view = side.settled_view(cast)
     for call, said in {channel_of(call): (call, said) for call, said in zip(story, answers, strict=True)}.values():
         state = specs_in(call) and view[specs_in(call)[-1]].state
-        if state != -5 if call[0] == "abandonpackage" else state == -5 and said.startswith(('["success"', '"t')):
+        if state != -5 if call[0] == "abandonpackage" else state == -5 and is_taken(said):
             return f"in one batch, {call} got {said}, and its state is {state}"
     return None
 

@@ -60,21 +60,24 @@ impl Calls {
         }
     }
 
-    /// Whether a call that this member has proposed or parked is about to end an armed ladder. That call may have
-    /// brought the ladder's parent, and a rung that has outbid it cannot be taken back.
+    /// Whether a call that this member has proposed or parked is about to end an armed record that could outbid it.
+    /// That call may have brought the record's parent, and what has outbid it cannot be taken back.
     pub(crate) fn is_ending(
         &self,
         fired: &Fired,
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> bool {
-        if cx.log.is_none() || fired.children.is_empty() {
+        if cx.log.is_none() {
             return false;
         }
         let (armed, records) = (fired.record(fired.fuse.armed_at, 0), &reconciler.records);
         let value_sat = |coin: &OutPoint| value_now(coin, reconciler, cx);
         let ends = |call: &Record| {
-            fired.yields_to(call, u64::MAX, records) && supersedes(call, &armed, value_sat)
+            // A package that ends another pays more than that, but a ladder's first rung need not.
+            (armed.kind() == RecordKind::Ladder || call.kind() == RecordKind::Ladder)
+                && fired.yields_to(call, u64::MAX, records)
+                && supersedes(call, &armed, value_sat)
         };
         let coins = armed.submitted_txs().flat_map(Tx::outpoints);
         let rivals = coins.flat_map(|coin| spenders(coin, &records.catalog));

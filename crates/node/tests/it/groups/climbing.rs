@@ -250,3 +250,15 @@ fn an_armed_ladder_does_not_outbid_a_bump_that_brings_its_parent() {
         assert_eq!(group.shown(&[bump]), Some(0), "{has_leader} {blocks}");
     }
 }
+
+#[test]
+fn an_armed_package_does_not_outbid_the_ladder_that_ends_it_and_brings_its_parent() {
+    let (mut group, cheat) = (Group::new(29), spend(Utxo::genesis(1), 500));
+    let (rungs, justice) = (rungs_on(&Utxo::of(&cheat, 0)), spend(Utxo::of(&cheat, 0), 5_000));
+    group.arm(Arming { txs: vec![justice], ladder: None, funding: None, rung_is_goal: false });
+    group.run_ms(500);
+    let Call::Ladder(ladder) = ladder(&rungs, 99) else { unreachable!() };
+    group.call_leader(Call::Ladder(LadderSubmission { parents: vec![cheat], ..ladder }));
+    group.run_ms(5_000);
+    assert_eq!(group.shown(&rungs), Some(0));
+}
