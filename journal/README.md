@@ -19,7 +19,8 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. *[One loop](one-loop.md) now keeps its receipts true.* |
 | [Heartbeats](heartbeats.md) | Builders sign their tips and prices over the askers' nonces. That one word gives freshness, readiness, the going price and a ladder's count of blocks. |
 | [Standing](standing.md) | One function says how a tip stands to the builders' tips, and a property judges it against the true chain. |
-| [A silent builder is sent less](silent-builders.md) | Dials and retries that never backed off kept a builder down after one pause. |
+| [Only first copies fan out](retries.md) | Six slow builders took the other 34 down, with every node inside its budgets. Retries now enter by one builder, and spare those whose heartbeats come late. |
+| [A silent builder is sent less](silent-builders.md) | Dials and retries that never backed off kept a builder down after one pause. *[One schedule](retries.md) has replaced its rules for retries.* |
 | [A ladder waits behind its own node's ladders](own-ladders.md) | A node's ladders bid each other to the top, and no rule of superseding could stop that. |
 | [What a member sends its leader, and what it shows the network](notes-and-restraint.md) | A member's requests take turns behind Raft's messages, and it shows nothing that its group may have ended. |
 | [Stamps and tombstones for armed records and watches](stamped-rows.md) | Armings, watches and their removals have a place in the order of calls, and leave tombstones. |

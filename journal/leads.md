@@ -21,7 +21,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Found since 063c7cb4
 
-- A record of 5c6418f6 whose signature script ends in a small number opens whole, and is never offered.
 - A member of 063c7cb4, which was no release, stops at the first repeat that a later leader logs.
 - With `group/` deleted at every member, no leader comes, and `resumegroup` is refused. 5c6418f6 does the same.
 - In an overloaded `ferro throughput`, 2 of 720,727 transactions reached no sink.

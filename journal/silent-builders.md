@@ -1,5 +1,7 @@
 # A silent builder is sent less
 
+*[One schedule](retries.md) has since replaced changes 3 and 6 to 10.*
+
 **The problem.** A builder whose network had filled [stayed down](bugs/slow-builders-do-not-recover.md) after the cause had gone, and others followed. Each node's retries were within its budgets, but those are far above what a quiet node sends.
 
 [`stress_model.py`](../tests/outside/bugs/stress_model.py) shows it with 3 builders and 40 relays under a steady load. Each builder gets 1.5 times the packets that it needs, with a queue of 2 s. For 15 s one gets half of what it needs.
@@ -10,7 +12,7 @@
 
 1. **Dials.** A dial uses one socket. The time for its handshake begins when that has connected. After an unanswered dial a courier rests for up to 6 s, which no new parcel cuts short. A refused dial brings no rest, and a builder that is heard again ends it, so a restarted builder has its links as soon as before.
 2. **TCP.** The limit on its wait before resending follows the round trip, from 1 to 5 s. At a fixed second, all that stood in a queue of 4 s was sent four times.
-3. **Carriers.** The parcels that are on their way when a builder falls silent are followed up as before, so a carrier that drops them costs no more. [After that](../crates/delivery/src/sender/silences.rs) one is, at doubling waits. Every rescue keeps one blind retry.
+3. **Carriers.** The parcels that are on their way when a builder falls silent are followed up as before, so a carrier that drops them costs no more. After that one is, at doubling waits. Every rescue keeps one blind retry.
 4. **Replacements.** A link whose last answer was slow may be silent for twice that long before another is dialled.
 5. **Signatures.** A copy of a package that is being verified waits for that check. It must have the same witnesses, so no forgery holds it up. Packages of over 32 signatures are not covered.
 6. **Old parcels.** Of those that a builder has answered for, only one is sent as a probe.

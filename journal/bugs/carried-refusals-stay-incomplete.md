@@ -19,4 +19,6 @@ In `scarce` 7396 a payment kept a builder's refusal for missing inputs, although
 
 ## Cause
 
-Not traced. By reading, a builder that the carrier does not reach hears of a refused parcel only if another passes it on. That takes a conflict or a quote, and room in a small allowance, and the parcel of 7380 had 55 kB. No cure has been tried.
+A builder that no carrier reaches hears of a refused parcel only if another passes it on. The repeats of a large parcel come as junk, which was never passed on, and a carrier without a courier gave each to its nearest builder, whichever was wanted.
+
+Both are changed: a wanted builder comes first, and junk that is only for others may have half of that allowance. Seeds 9, 19 and 7380 then passed once each, where they had just failed. f7429a71 passed two of them in the same run, so one pass proves little, and the bug stays open until more seeds have been run.

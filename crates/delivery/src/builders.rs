@@ -9,6 +9,22 @@ use ferro_wire::{Moment, NodeId};
 
 /// For how long gossip may still be bringing a builder what a low floor let it ask for.
 const LOW_FLOOR_LASTS: Duration = Duration::from_secs(10);
+/// A builder is *busy* while its heartbeats take this much longer than its quickest. It is *swamped* at the second:
+/// an answer through a carrier crosses six such queues, so none can come in time.
+const BUSY_MS: i64 = 500;
+const SWAMPED_MS: i64 = 1_500;
+/// The quickest is forgotten by a part in so many of the time that passes, since clocks drift and paths change.
+const FORGETTING: u32 = 512;
+/// One that was busy counts as *strained* until the others have heard that it no longer is, and have caught it up.
+const STRAIN_LASTS: Duration = Duration::from_secs(12);
+/// A heartbeat is due every three seconds.
+const OVERDUE: Duration = Duration::from_millis(4_500);
+/// Among so few, a copy for each costs no more than one that they pass on.
+pub(crate) const FEW: u32 = 8;
+/// Each of a builder's listeners makes renewals wait this much longer, so that it signs about 500 a second. The
+/// first is what a round takes anyway, and the second the most that is added.
+const WAIT_PER_LISTENER: Duration = Duration::from_millis(2);
+const SLACK: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(22)];
 
 /// The network's builders, by their positions.
 #[derive(Debug)]
@@ -19,6 +35,11 @@ pub(crate) struct Builders {
     /// This node's own bit, if it is one.
     pub own: BuilderSet,
     pub others: BuilderSet,
+    /// By the last heartbeats on our own links, which no peer can delay.
+    pub busy: BuilderSet,
+    pub swamped: BuilderSet,
+    /// The median of their counts of listeners.
+    listeners: u32,
     beats: Vec<Option<Heard>>,
     /// When each last signed for any of our parcels.
     signed_at: Vec<Option<Moment>>,
@@ -36,6 +57,11 @@ struct Heard {
     tip_since: Moment,
     /// Until when it counts as running and ready.
     ready_until: Moment,
+    /// The least by which our clock has been ahead of its stamps, and by how much more it was this time.
+    quickest_ms: i64,
+    late_ms: i64,
+    strained_until: Moment,
+    listeners: u32,
 }
 
 /// What a heartbeat has changed.
@@ -55,6 +81,9 @@ impl Builders {
         Self {
             own,
             others: all & !own,
+            busy: 0,
+            swamped: 0,
+            listeners: 0,
             beats: vec![None; ids.len()],
             signed_at: vec![None; ids.len()],
             ids,
@@ -62,7 +91,7 @@ impl Builders {
         }
     }
 
-    pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat) -> Changes {
+    pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat, now: Moment) -> Changes {
         let &ReceivedBeat { status, stamp, at, .. } = beat;
         let ready_until = if status.is_ready { at + FRESH_FOR } else { Moment::START };
         let floor = status.report.floor.into();
@@ -74,8 +103,36 @@ impl Builders {
         };
         let on_same_tip = self.beats[usize::from(builder)].filter(|old| old.tip == status.tip);
         let tip_since = on_same_tip.map_or(at, |old| old.tip_since);
-        let heard = Heard { stamp, at, floor, low_floor, ready_until, tip: status.tip, tip_since };
-        let old = self.beats[usize::from(builder)].replace(heard);
+        let before = self.beats[usize::from(builder)].filter(|_| is_same_run);
+        let ahead_ms = (now.as_micros() / 1_000).wrapping_sub(stamp).cast_signed();
+        let late_ms = before.map_or(0, |old| {
+            let forgotten_ms = ((at - old.at) / FORGETTING).as_millis() as i64;
+            (ahead_ms.wrapping_sub(old.quickest_ms) - forgotten_ms).max(0)
+        });
+        let strained_until = match late_ms >= BUSY_MS || status.is_behind {
+            true => now + STRAIN_LASTS,
+            false => before.map_or(Moment::START, |old| old.strained_until),
+        };
+        let (quickest_ms, tip, listeners) =
+            (ahead_ms.wrapping_sub(late_ms), status.tip, status.listeners);
+        let old = self.beats[usize::from(builder)].replace(Heard {
+            stamp,
+            at,
+            floor,
+            low_floor,
+            tip,
+            tip_since,
+            ready_until,
+            quickest_ms,
+            late_ms,
+            strained_until,
+            listeners,
+        });
+        if old.is_none_or(|old| old.listeners != listeners) {
+            let mut counts = Vec::from_iter(self.beats.iter().flatten().map(|it| it.listeners));
+            let middle = (counts.len() - 1) / 2;
+            self.listeners = *counts.select_nth_unstable(middle).1;
+        }
         Changes {
             has_restarted: !is_same_run,
             has_new_tip: old.is_some_and(|old| old.tip != status.tip),
@@ -83,6 +140,46 @@ impl Builders {
                 && old.is_none_or(|old| !is_same_run || old.ready_until <= at),
             old_floor: old.map_or(floor, |old| old.floor),
         }
+    }
+
+    /// Goes by the heartbeat that has just come, if there is a link that it can have come by.
+    pub fn note_lateness(&mut self, builder: u16, is_linked: bool) {
+        let beat = self.beats[usize::from(builder)].filter(|_| is_linked);
+        for (set, least_ms) in [(&mut self.busy, BUSY_MS), (&mut self.swamped, SWAMPED_MS)] {
+            let is_late = beat.is_some_and(|beat| beat.late_ms >= least_ms);
+            *set = *set & !bit_of(builder) | if is_late { bit_of(builder) } else { 0 };
+        }
+    }
+
+    /// The busy builders, while they are few enough for the others to do their work. They get only first copies.
+    pub fn spared(&self) -> BuilderSet {
+        if is_most(self.others & !self.busy, self.others) { self.busy } else { 0 }
+    }
+
+    /// Those whose heartbeats have lately come late by any way, or have said that they are behind.
+    pub fn strained(&self, now: Moment) -> BuilderSet {
+        self.those(|beat| now < beat.strained_until)
+    }
+
+    /// Those whose next heartbeat is overdue. A large network's come less often.
+    pub fn overdue(&self, now: Moment) -> BuilderSet {
+        let then = now.earlier_by(OVERDUE + self.slack() / 4);
+        self.those(|beat| beat.at < then)
+    }
+
+    /// Whether so many are strained that the rest are likely to be. A quarter can be so by choice.
+    pub fn is_strain_wide(&self, now: Moment) -> bool {
+        3 * self.strained(now).count_ones() > self.running(now).count_ones()
+    }
+
+    /// Whether a retry may go to each builder at once, since they are few and have room.
+    pub fn may_fan_out(&self, now: Moment) -> bool {
+        self.others.count_ones() <= FEW && !self.is_strain_wide(now)
+    }
+
+    /// How much longer than a round ordinary payments wait for their renewal.
+    pub fn slack(&self) -> Duration {
+        (WAIT_PER_LISTENER * self.listeners).saturating_sub(SLACK[0]).min(SLACK[1])
     }
 
     pub fn note_signature(&mut self, builder: u16, at: Moment) {
@@ -178,6 +275,11 @@ impl Builders {
 pub(crate) fn missing(expected: BuilderSet, silent: BuilderSet) -> BuilderSet {
     let missing = expected & silent;
     if missing.count_ones() > u32::from(expected.count_ones() >= 20) { missing } else { 0 }
+}
+
+/// Whether `some` has more than half of `all`.
+pub(crate) fn is_most(some: BuilderSet, all: BuilderSet) -> bool {
+    2 * (some & all).count_ones() > all.count_ones()
 }
 
 /// The positions in a set, lowest first.

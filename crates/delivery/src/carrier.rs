@@ -79,18 +79,12 @@ pub(crate) struct Ways<'a> {
     pub builders: Vec<(BuilderSet, LinkId)>,
     /// Those that answer the node's own requests late.
     pub lagging: BuilderSet,
+    /// See [`Builders`](crate::builders::Builders).
+    pub spared: BuilderSet,
+    pub swamped: BuilderSet,
     /// Every builder of the network.
     pub all: BuilderSet,
     pub neighbours: &'a mut Neighbours,
-}
-
-impl Ways<'_> {
-    /// Leaves out the builders that lag, if another of the `wanted` can take a request for them all.
-    fn avoid_lagging(&mut self, wanted: BuilderSet) {
-        if self.builders.iter().any(|(bit, _)| bit & wanted & !self.lagging != 0) {
-            self.builders.retain(|(bit, _)| bit & self.lagging == 0);
-        }
-    }
 }
 
 impl Carrier {
@@ -210,7 +204,7 @@ impl Carrier {
             if is_paid { LOAD_BYTES.1 } else { budget.left(now) * u64::from(request.rank.min(1)) };
         if is_junk {
             (request.is_urgent, request.is_wide, request.rank) = (false, false, 0);
-            ways.avoid_lagging(request.wanted);
+            ways.spared |= ways.lagging;
         }
         let kind = usize::from(request.is_urgent);
         let take = |allowance: &mut Budget, bytes: u64| {
@@ -240,11 +234,11 @@ impl Carrier {
         self.add_hop(from, &mut request);
         if ways.builders.is_empty() {
             let spares = usize::from(request.is_urgent && request.is_wide);
-            for link in ways.neighbours.next_hops(cx.routes, from, spares) {
+            for link in ways.neighbours.next_hops(cx.routes, from, request.wanted, spares) {
                 cx.outbox.send(link, request.clone());
             }
         } else {
-            send_to_builders(request, &ways.builders, cx.outbox);
+            send_to_builders(request, &ways, cx.outbox);
         }
     }
 
@@ -261,7 +255,7 @@ impl Carrier {
             Body::Parcel(_, txs) if is_pooled_but_for_joints(txs, cx.pool) => {
                 ways.neighbours.for_search(true, cx.now)
             }
-            _ => ways.neighbours.next_hops(cx.routes, from, 0).to_vec(),
+            _ => ways.neighbours.next_hops(cx.routes, from, request.wanted, 0).to_vec(),
         };
         links.retain(|link| *link != from);
         if !self.searches.admit((from, &request), links.len(), &mut self.copied, cx.now) {
@@ -271,12 +265,11 @@ impl Carrier {
         self.add_hop(from, &mut request);
         links.into_iter().for_each(|link| cx.outbox.send(link, request.clone()));
         if !ways.builders.is_empty() {
-            send_to_builders(request, &ways.builders, cx.outbox);
+            send_to_builders(request, &ways, cx.outbox);
         }
     }
 
     fn add_hop(&mut self, from: LinkId, request: &mut Request) {
-        request.turn = request.turn.wrapping_add(from.0 as u8);
         request.path.push(from.0);
         self.carried += 1;
     }
@@ -312,21 +305,23 @@ pub(crate) fn blameless(txs: &[Tx], origin: Origin, cx: &mut Context<'_>) -> Arc
 }
 
 /// Gives a wide request to each wanted builder that has a link. The one whose turn it is is to reach the rest.
-fn send_to_builders(request: Request, links: &[(BuilderSet, LinkId)], outbox: &mut Outbox) {
-    let turn = usize::from(request.turn);
-    let mut wanted =
-        Vec::from_iter(links.iter().copied().filter(|(bit, _)| bit & request.wanted != 0));
-    let (_, entry) = if wanted.is_empty() {
-        links[turn % links.len()]
-    } else {
-        wanted.remove(turn % wanted.len())
-    };
-    let mut rest = request.wanted;
-    for (bit, link) in wanted.into_iter().filter(|_| request.is_wide) {
-        outbox.send(link, Request { wanted: bit, ..request.clone() });
+///
+/// While few builders are busy, the others take their turns. A swamped one gets only first copies.
+fn send_to_builders(request: Request, ways: &Ways<'_>, outbox: &mut Outbox) {
+    let shunned = if request.is_first_copy() { 0 } else { ways.swamped };
+    let among = |set: BuilderSet| ways.builders.iter().filter(move |(bit, _)| bit & set != 0);
+    let choices = [request.wanted & !ways.spared, request.wanted, !ways.spared, BuilderSet::MAX];
+    let Some(choice) = choices.into_iter().find(|set| among(*set).next().is_some()) else { return };
+    let turn = usize::from(request.turn) % among(choice).count();
+    let &(entry, entry_link) = among(choice).nth(turn).expect("it was counted");
+    let mut rest = request.wanted & !shunned;
+    for (bit, link) in among(if request.is_wide { rest & !entry } else { 0 }) {
+        outbox.send(*link, Request { wanted: *bit, ..request.clone() });
         rest &= !bit;
     }
-    outbox.send(entry, Request { wanted: rest, ..request });
+    if entry & shunned == 0 {
+        outbox.send(entry_link, Request { wanted: rest, ..request });
+    }
 }
 
 /// The bytes of a request that are paid for, if it has [paid](Verdict::paid_sat) this much.

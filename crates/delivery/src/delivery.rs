@@ -7,13 +7,13 @@ use ferro_pool::Change;
 use ferro_relay::heartbeats::ReceivedBeat;
 use ferro_relay::intake::{Origin, Verdict};
 use ferro_relay::peers::Membership;
-use ferro_relay::{Direction, Peer};
+use ferro_relay::{Direction, Outbox, Peer};
 use ferro_wire::carry::{CarryMessage, Path, Request, Statement};
 use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, builder_bit};
 use ferro_wire::{LinkId, Message, Moment, Purpose};
 use rand::Rng;
 
-use crate::builders::Builders;
+use crate::builders::{Builders, is_most};
 use crate::carrier::{Carrier, Ways};
 use crate::sender::{Permissions, Sender, SenderStats};
 use crate::{
@@ -216,7 +216,7 @@ impl Delivery {
     pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat, now: Moment) {
         self.sender.handle_beat(builder, beat, now);
         if let Some(exchange) = &mut self.endpoint.exchange {
-            exchange.mesh.handle_beat(builder, &beat.status);
+            exchange.mesh.handle_beat(builder, &beat.status, &self.sender.builders, now);
         }
     }
 
@@ -228,6 +228,16 @@ impl Delivery {
             neighbours.note_heartbeat(builder_bit(&builders.ids, peer.id), link, now);
             courier.keep_warm(now);
         }
+    }
+
+    /// A heartbeat has just left by this link. If that is a courier's, its receipts are renewed in the same write.
+    pub fn vouch(&mut self, link: LinkId, outbox: &mut Outbox) {
+        self.endpoint.vouch(link, outbox);
+    }
+
+    /// Whether most builders' heartbeats come late, so that this node's own network is probably full.
+    pub fn is_congested(&self) -> bool {
+        is_most(self.sender.builders.busy, self.sender.builders.others)
     }
 
     /// A block has come, so the builders' pools have changed.
@@ -350,9 +360,15 @@ impl Delivery {
     fn carry(&mut self, from: LinkId, request: Option<(Request, u64)>, cx: &mut Context<'_>) {
         let (Some(carrier), Some(request)) = (&mut self.carrier, request) else { return };
         let Sender { courier, builders, neighbours, .. } = &mut self.sender;
-        let (all, builders) = (builders.others, courier.links_to(builders.ready(cx.now)));
+        let (all, spared, swamped) = (builders.others, builders.spared(), builders.swamped);
+        let builders = courier.links_to(builders.ready(cx.now));
         let lagging = courier.lagging(cx.now);
-        carrier.pass_on(from, request, Ways { builders, lagging, all, neighbours }, cx);
+        carrier.pass_on(
+            from,
+            request,
+            Ways { builders, lagging, spared, swamped, all, neighbours },
+            cx,
+        );
     }
 
     fn pass_back(

@@ -9,7 +9,7 @@ use ferro_relay::Budget;
 use ferro_wire::courier::BuilderSet;
 use ferro_wire::{LinkId, Moment};
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use smallvec::SmallVec;
 
 /// How long one peer carries all payments. Each new one is another chance for a spy.
@@ -75,7 +75,7 @@ impl Neighbours {
         if self.replies.remove(&link).is_some() {
             self.peers.retain(|(_, other)| *other != link);
             self.direct.retain(|_, (other, _)| *other != link);
-            self.note_failure(link);
+            self.note_failure(link, true);
         }
     }
 
@@ -100,10 +100,18 @@ impl Neighbours {
     }
 
     /// Where a node without a courier sends another's request: by the best of gossip's `routes`, and some
-    /// `spares`, since any relay can claim the best. A builder has proved who it is, and needs none.
-    pub fn next_hops(&self, routes: &[LinkId], from: LinkId, spares: usize) -> Links {
+    /// `spares`, since any relay can claim the best. A builder has proved who it is, and needs none. One that is
+    /// `wanted` comes first, since another may not pass on what it refuses.
+    pub fn next_hops(
+        &self,
+        routes: &[LinkId],
+        from: LinkId,
+        wanted: BuilderSet,
+        spares: usize,
+    ) -> Links {
         let onward = || self.best_first(routes).filter(|link| *link != from);
-        match onward().find(|link| self.is_builder(*link)) {
+        let to_one_of = |builders| onward().find(|link| self.leads_to(*link, builders));
+        match to_one_of(wanted).or_else(|| to_one_of(BuilderSet::MAX)) {
             Some(builder) => Links::from_slice(&[builder]),
             None => onward().take(1 + spares).collect(),
         }
@@ -146,16 +154,13 @@ impl Neighbours {
         self.peers.iter().map(|(_, link)| *link).chain(strangers).collect()
     }
 
-    /// The carriers of a retry. A builder has too many peers to ask them all, so relays come first.
-    pub fn for_retry(&self, rng: &mut impl Rng) -> Links {
-        let mut links = Links::new();
-        for wants_builders in [false, true] {
-            let peers = self.peers.iter().filter(|(bit, _)| (*bit != 0) == wants_builders);
-            links.extend(
-                peers.map(|(_, link)| *link).choose_multiple(rng, MOST_CARRIERS - links.len()),
-            );
-        }
-        links
+    /// The carriers of a retry: the `best`, and then others at random. A builder has too many peers to ask them all,
+    /// so relays come first.
+    pub fn for_retry(&self, best: Option<LinkId>, rng: &mut impl Rng) -> Links {
+        let mut peers = self.peers.clone();
+        peers.shuffle(rng);
+        peers.sort_by_key(|(bit, link)| (Some(*link) != best, *bit != 0));
+        peers.into_iter().map(|(_, link)| link).take(MOST_CARRIERS).collect()
     }
 
     /// Most builders have signed for a parcel, and this link brought the last of those receipts.
@@ -177,9 +182,10 @@ impl Neighbours {
         }
     }
 
-    /// Most builders have not answered what went by this link.
-    pub fn note_failure(&mut self, link: LinkId) {
-        if self.for_payments.take_if(|term| term.link == link).is_some() {
+    /// Most builders have not answered what went by this link. If some have, it keeps its place until another does better.
+    pub fn note_failure(&mut self, link: LinkId, is_whole: bool) {
+        if let Some(term) = self.for_payments.take_if(|term| term.link == link) {
+            self.for_payments = (!is_whole).then_some(Term { has_delivered: false, ..term });
             (self.turn, self.failed) = (self.turn.wrapping_add(1), Some(link));
         }
         self.quickest.retain(|other| *other != link);
@@ -190,7 +196,7 @@ impl Neighbours {
         routes.iter().copied().chain(others)
     }
 
-    fn is_builder(&self, link: LinkId) -> bool {
-        self.peers.iter().any(|&(bit, other)| other == link && bit != 0)
+    fn leads_to(&self, link: LinkId, builders: BuilderSet) -> bool {
+        self.peers.iter().any(|&(bit, other)| other == link && bit & builders != 0)
     }
 }

@@ -1,6 +1,7 @@
 //! One of the node's own packages or payments, and what each builder has said of it.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ferro_relay::heartbeats::bit_of;
 use ferro_wire::carry::{Finding, Key};
@@ -21,6 +22,8 @@ pub(crate) type Parcels = BTreeMap<ParcelId, Box<Parcel>>;
 pub(crate) struct Vouchings {
     pub direct: Vouching,
     pub signed: [Vouching; 2],
+    /// How much longer its signed answers about ordinary payments last, since a large network renews them less often.
+    pub slack: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -94,18 +97,21 @@ pub(crate) struct Attempt {
     /// Those that owe one, and those that have been sent the parcel again for saying that they lack it.
     pub silent: BuilderSet,
     pub resent: BuilderSet,
-    /// Those that a rescue has had its first retry for.
-    pub retried: BuilderSet,
+    /// Whether any has, so that more than a question is owed.
+    pub is_lacked: bool,
+    /// Those that have not been offered it, since it is in a herd.
+    pub postponed: BuilderSet,
     /// How many more answers make most of them.
     pub answers_left: u32,
     pub began_at: Moment,
+    /// When it is next looked at, which for a search can be before its next retry.
     pub due_at: Moment,
+    pub retry_at: Moment,
     pub retries: u8,
-    /// Whether any of those has sent anything, so that an answer may be to that.
-    pub is_pursued: bool,
     pub search: Option<Occasion>,
-    /// The one carrier that it began with.
+    /// The one carrier that it began with, and the last to bring an answer.
     pub carrier: Option<LinkId>,
+    pub answered_by: Option<LinkId>,
 }
 
 /// What a search is for, which decides its budget.
@@ -125,6 +131,11 @@ impl Parcel {
         ParcelId { priority: self.priority, serial: self.salt }
     }
 
+    /// Whether it is urgent, and has yet to be delivered for the first time.
+    pub fn is_rescue(&self) -> bool {
+        self.is_urgent && self.is_new
+    }
+
     /// The builders that owe an answer.
     pub fn silent(&self) -> BuilderSet {
         self.attempt.as_ref().map_or(0, |attempt| attempt.silent)
@@ -139,13 +150,14 @@ impl Parcel {
     ) -> [BuilderSet; 2] {
         let [mut counting, mut sure] = [0; 2];
         for builder in positions(builders & self.answers.given) {
-            let (bit, Vouchings { direct, signed }) = (bit_of(builder), &all[usize::from(builder)]);
-            let way = if self.answers.signed & bit == 0 {
-                direct
-            } else {
-                &signed[usize::from(self.is_package)]
+            let (bit, Vouchings { direct, signed, slack }) =
+                (bit_of(builder), &all[usize::from(builder)]);
+            let (way, slack) = match self.answers.signed & bit {
+                0 => (direct, Duration::ZERO),
+                _ => (&signed[usize::from(self.is_package)], *slack * u32::from(!self.is_urgent)),
             };
-            if let Some(is_sure) = way.is_sure(self.answers.ticks[usize::from(builder)], now) {
+            if let Some(is_sure) = way.is_sure(self.answers.ticks[usize::from(builder)], slack, now)
+            {
                 counting |= bit;
                 sure |= if is_sure { bit } else { 0 };
             }

@@ -92,8 +92,8 @@ impl Vouching {
     }
 
     /// Whether an answer need not be asked for again, or nothing if it is void or has expired. Only the low half of
-    /// its tick is kept.
-    pub fn is_sure(&self, tick: u32, now: Moment) -> Option<bool> {
+    /// its tick is kept. With `slack` it lasts that much longer.
+    pub fn is_sure(&self, tick: u32, slack: Duration, now: Moment) -> Option<bool> {
         let (latest, latest_at) = self.latest;
         let tick = latest
             .checked_sub((latest as u32).wrapping_sub(tick).into())
@@ -105,11 +105,11 @@ impl Vouching {
         let true_at = until.or(formerly_until).unwrap_or(tick);
         let age = now - latest_at + Duration::from_millis(latest - true_at);
         let sure_for = match &self.spans[0] {
-            _ if until.is_some() => UNHEARD,
+            _ if until.is_some() => UNHEARD + slack,
             Some(span) if tick < *span.start() => Duration::ZERO,
-            _ => UNVOUCHED,
+            _ => UNVOUCHED + slack,
         };
-        (age <= LIFE).then_some(age < sure_for)
+        (age <= LIFE.max(UNHEARD + slack)).then_some(age < sure_for)
     }
 }
 
@@ -124,7 +124,7 @@ mod tests {
             vouching.note_tick(tick, Moment::START);
             vouching.extend(quiet_since, tick);
         }
-        vouching.is_sure(100, Moment::START) == Some(true)
+        vouching.is_sure(100, Duration::ZERO, Moment::START) == Some(true)
     }
 
     #[test]

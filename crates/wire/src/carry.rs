@@ -135,6 +135,12 @@ impl Request {
         self.is_urgent && self.subscribes
     }
 
+    /// Whether it is how a new parcel first leaves its source. No other patient parcel subscribes.
+    pub fn is_first_copy(&self) -> bool {
+        matches!(self.body, Body::Parcel(..))
+            && if self.is_urgent { self.is_wide } else { self.subscribes }
+    }
+
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let (path, asker) = (read_path(reader)?, reader.u64()?);
         let wanted = BuilderSet::from_le_bytes(reader.array()?);

@@ -89,6 +89,10 @@ pub struct BuilderStatus {
     pub builder_peers: BuilderSet,
     /// The digest of its latest snapshot of the coins.
     pub snapshot: Option<[u8; 32]>,
+    /// The links that it sends heartbeats on, which tell the size of the network.
+    pub listeners: u32,
+    /// Whether payments wait for its processor.
+    pub is_behind: bool,
 }
 
 /// A builder's signed word. It proves nothing until [`is_genuine`](Self::is_genuine) has passed, unless
@@ -146,7 +150,17 @@ impl Heartbeat {
         let report = read_report(reader)?;
         let builder_peers = BuilderSet::from_le_bytes(reader.array()?);
         let snapshot = reader.flag()?.then(|| reader.array()).transpose()?;
-        let status = BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot };
+        let (listeners, is_behind) = (reader.u32()?, reader.flag()?);
+        let status = BuilderStatus {
+            is_ready,
+            tip,
+            report,
+            refilled,
+            builder_peers,
+            snapshot,
+            listeners,
+            is_behind,
+        };
         let later_fields = match state & HAS_LATER_FIELDS {
             0 => Vec::new(),
             _ => Some(reader.list(MAX_LATER_BYTES, Reader::u8)?)
@@ -162,7 +176,7 @@ impl Heartbeat {
     }
 
     fn write_unsigned<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
-        let BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot } =
+        let BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot, .. } =
             &self.status;
         let later = if self.later_fields.is_empty() { 0 } else { HAS_LATER_FIELDS };
         let state = u8::from(*is_ready) | (*refilled as u8) << 1 | later;
@@ -170,6 +184,7 @@ impl Heartbeat {
         writer.bytes(tip.hash.as_ref()).u32(tip.height);
         write_report(writer, report).bytes(&builder_peers.to_le_bytes()).flag(snapshot.is_some());
         writer.bytes(snapshot.as_slice().as_flattened());
+        writer.u32(self.status.listeners).flag(self.status.is_behind);
         if later != 0 {
             writer.list(&self.later_fields, |writer, byte| writer.u8(*byte));
         }

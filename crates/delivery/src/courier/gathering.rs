@@ -33,15 +33,18 @@ impl Gathering {
         Self { waiting: Vec::new(), due_at: Moment::NEVER, prompt }
     }
 
-    /// Returns whether it is one of a herd. Any other leaves at once, and takes those along.
-    pub fn add(&mut self, package: NewPackage, now: Moment) -> bool {
-        let is_prompt = (package.is_lone || self.waiting.is_empty())
-            && self.prompt[usize::from(package.is_lone)].try_spend(1, now);
+    /// Counts a new package, and returns whether it is one of a herd.
+    pub fn is_crowded(&mut self, is_lone: bool, now: Moment) -> bool {
+        !((is_lone || self.waiting.is_empty())
+            && self.prompt[usize::from(is_lone)].try_spend(1, now))
+    }
+
+    /// Unless it is in a herd it leaves at once, and takes those along.
+    pub fn add(&mut self, package: NewPackage, is_in_herd: bool, now: Moment) {
         let wait = LONGEST_WAITS[usize::from(package.is_lone)];
         self.waiting.push(package);
-        let is_due = is_prompt || self.waiting.len() >= MAX_GATHERED;
+        let is_due = !is_in_herd || self.waiting.len() >= MAX_GATHERED;
         self.due_at = self.due_at.min(if is_due { now } else { now + wait });
-        !is_prompt
     }
 
     pub fn withdraw(&mut self, id: ParcelId) {

@@ -34,6 +34,8 @@ const BATCH_BYTES: u64 = 16 << 10;
 #[derive(Debug)]
 pub(super) struct Link {
     pub dialer: Dialer,
+    /// Whether another link is dialled when this one is silent.
+    pub may_replace: bool,
     offers: BTreeMap<ParcelId, Request>,
     /// The last of those, until [`send_batch`](Self::send_batch).
     batch: Batch,
@@ -55,12 +57,10 @@ pub(super) struct Link {
     /// Whether this link took the place of a silent one, and has owed answers ever since. Then the builder
     /// is slow, and yet another link would only lose our place.
     is_second_try: bool,
-    /// Whether the last first offer to be answered had waited for longer than [`SILENCE`].
-    was_slow: bool,
     /// How long the last answer took. A path that is known to be slow is given twice that, since a dial would only slow it more.
     lag: Duration,
-    /// When that answer came.
-    answered_at: Moment,
+    /// Until when that shows an overload, if it was late.
+    pub lags_until: Moment,
 }
 
 #[derive(Debug, Default)]
@@ -85,6 +85,7 @@ impl Link {
         let (offers, checks, bytes, new_parcels, silent_since, is_second_try) = Default::default();
         Self {
             dialer,
+            may_replace: true,
             offers,
             batch: Batch::default(),
             checks,
@@ -97,9 +98,8 @@ impl Link {
             silent_since,
             blocked_at: None,
             is_second_try,
-            was_slow: false,
             lag: Duration::ZERO,
-            answered_at: Moment::START,
+            lags_until: Moment::START,
         }
     }
 
@@ -118,16 +118,6 @@ impl Link {
     /// Best first.
     pub fn first_offers(&self) -> impl Iterator<Item = ParcelId> {
         self.offers.iter().filter(|(_, request)| request.is_first).map(|(id, _)| *id)
-    }
-
-    /// Whether a first offer would probably be read late.
-    pub fn is_slow(&self, now: Moment) -> bool {
-        self.was_slow || !self.is_up() || self.is_silent(now)
-    }
-
-    /// Whether answers come, but late. That shows an overload, and not a cut.
-    pub fn is_lagging(&self, now: Moment) -> bool {
-        self.lag >= QUEUED && now < self.answered_at + SILENCE_ON_REPEATS + self.lag
     }
 
     /// Whether answers are overdue.
@@ -224,7 +214,7 @@ impl Link {
         if is_passed_over || self.has_stalled_for(patience, now) {
             return outbox.close(link, CloseReason::Unwanted("the builder does not answer"));
         }
-        self.dialer.seek_replacement(!self.is_second_try && self.silent_at() <= now, now, outbox);
+        self.dialer.seek_replacement(self.replace_at() <= now, now, outbox);
     }
 
     /// When that is next wanted.
@@ -232,12 +222,12 @@ impl Link {
         if self.unanswered() == 0 {
             return Moment::NEVER;
         }
-        let replace_at = self.silent_at().max(self.dialer.may_replace_at());
-        (self.silent_since + PATIENCE + self.grace()).min(if self.is_second_try {
-            Moment::NEVER
-        } else {
-            replace_at
-        })
+        let replace_at = self.replace_at().max(self.dialer.may_replace_at());
+        replace_at.min(self.silent_since + PATIENCE + self.grace())
+    }
+
+    fn replace_at(&self) -> Moment {
+        if self.may_replace && !self.is_second_try { self.silent_at() } else { Moment::NEVER }
     }
 
     fn grace(&self) -> Duration {
@@ -277,8 +267,8 @@ impl Link {
         self.large_offers -= usize::from(request.is_large);
         self.silent_since = now;
         if !request.is_large {
-            (self.lag, self.answered_at) = (now - request.sent_at, now);
-            self.was_slow = if request.is_first { self.lag > SILENCE } else { self.was_slow };
+            self.lag = now - request.sent_at;
+            self.lags_until = now + (SILENCE_ON_REPEATS + self.lag) * u32::from(self.lag >= QUEUED);
         }
         self.blocked_at.take_if(|_| request.is_first);
         self.is_second_try &= self.new_parcels > 0;

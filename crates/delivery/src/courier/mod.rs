@@ -25,11 +25,14 @@ use self::gathering::{Gathering, NewPackage};
 use self::route::Route;
 use self::uplink::Uplink;
 use crate::Settings;
+use crate::builders::FEW;
 use crate::parcel::Parcels;
 use crate::refusals::Prospect;
 
 /// The links that are kept for good.
 const STANDING: usize = 3;
+/// The builders that a herd is offered to.
+const HERD_ENTRIES: usize = 4;
 /// A link with a large offer may be silent for this many times the [`Uplink::hold`].
 const GRACE_HOLDS: u32 = 3;
 
@@ -40,6 +43,8 @@ pub struct Courier {
     /// Those builders, and the ones that a parcel has been for since there were no parcels.
     pub(crate) reach: BuilderSet,
     in_use: BuilderSet,
+    /// Those whose heartbeats come late. A new link would be no quicker.
+    pub(crate) busy: BuilderSet,
     /// One for each builder, from the first time that links are needed.
     routes: Vec<Route>,
     /// The routes whose links are kept for good, so that no dial shows when a payment was made.
@@ -50,6 +55,8 @@ pub struct Courier {
     uplink: Uplink,
     /// The route whose turn it is there.
     next_route: usize,
+    /// Where the builders that take herds begin.
+    first_entry: usize,
     warm_for: Duration,
     /// Present while links are kept without any parcel.
     warm_until: Option<Moment>,
@@ -95,9 +102,11 @@ impl Courier {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             standing: index::sample(&mut rng, builders.len(), standing).into_vec(),
+            first_entry: usize::from(seed as u16) % builders.len().max(1),
             reach: builders.iter().map(|(_, bit)| bit).sum(),
             builders,
             in_use: 0,
+            busy: 0,
             routes: Vec::new(),
             test_at: Moment::NEVER,
             gathering: Gathering::new(now),
@@ -180,12 +189,8 @@ impl Courier {
 
     /// The builders whose answers come, but late.
     pub(crate) fn lagging(&self, now: Moment) -> BuilderSet {
-        self.routes.iter().filter(|route| route.is_lagging(now)).map(|route| route.bit).sum()
-    }
-
-    /// The builders that would probably read a first offer late.
-    pub(crate) fn slow(&self, now: Moment) -> BuilderSet {
-        self.routes.iter().filter(|route| route.is_slow(now)).map(|route| route.bit).sum()
+        let lags = |route: &&Route| now < route.main.lags_until.max(route.lane.lags_until);
+        self.routes.iter().filter(lags).map(|route| route.bit).sum()
     }
 
     /// The open links to these builders, each with its builder's bit.
@@ -213,17 +218,24 @@ impl Courier {
         self.queue(builders, |route| route.offer_first(id, false));
     }
 
-    /// The same for one that its wallet has just handed over. Returns whether it is one of a herd.
+    /// The same for one that its wallet has just handed over. If it is one of a herd, returns the builders that are left
+    /// to get it from the others: forty copies of 15,000 closes would take 19 s at 100 Mbit/s.
     pub(crate) fn offer_new(
         &mut self,
         id: ParcelId,
         builders: BuilderSet,
         is_lone: bool,
         now: Moment,
-    ) -> bool {
-        let is_in_herd = self.gathering.add(NewPackage { id, builders, is_lone }, now);
+    ) -> Option<BuilderSet> {
+        let is_in_herd = self.gathering.is_crowded(is_lone, now);
+        let fit = builders & self.answering(now) & !self.busy;
+        let mut left = if is_in_herd && !is_lone && fit.count_ones() > FEW { fit } else { 0 };
+        let (before, after) = self.builders.split_at(self.first_entry);
+        let entries = after.iter().chain(before).filter(|(_, bit)| bit & fit != 0);
+        entries.take(HERD_ENTRIES).for_each(|(_, bit)| left &= !bit);
+        self.gathering.add(NewPackage { id, builders: builders & !left, is_lone }, is_in_herd, now);
         self.next_timeout = self.next_timeout.min(self.gathering.poll_timeout());
-        is_in_herd
+        is_in_herd.then_some(left)
     }
 
     /// Those of `builders` that are briskly taking first offers, and have yet to come to this one.
@@ -376,6 +388,9 @@ impl Courier {
                     self.next_timeout = Moment::START;
                 }
             }
+            CourierMessage::Vouch(lapses) => {
+                vouches = route.lapses.as_mut().map(|it| std::mem::replace(it, lapses) == lapses);
+            }
             CourierMessage::Notice(id) => {
                 self.stats.notices += 1;
                 findings.push((id, Finding::Lost));
@@ -434,9 +449,15 @@ impl Courier {
         {
             let need = self.need(index);
             let route = &mut self.routes[index];
+            // A few new links are enough after a cut, since builders gossip what they take.
+            let is_chosen =
+                self.standing.contains(&index) || self.standing.is_empty() && index < STANDING;
+            let may_replace = is_chosen && self.busy & route.bit == 0;
+            [route.main.may_replace, route.lane.may_replace] = [may_replace; 2];
             route.main.dialer.act(need, now, outbox);
             let is_greeted = route.lapses.is_some() || route.main.is_up() && route.lane.is_up();
-            let expects_rescues = self.wants_lanes && self.is_active && is_greeted;
+            let has_room = self.busy & route.bit == 0 || route.lane.is_up();
+            let expects_rescues = self.wants_lanes && self.is_active && is_greeted && has_room;
             let lane_need = if expects_rescues { Need::Standing } else { Need::None };
             route.lane.dialer.act(lane_need, now, outbox);
             [route.main.grace, route.lane.grace] = [GRACE_HOLDS * self.uplink.hold; 2];

@@ -288,14 +288,6 @@ impl Route {
         }
     }
 
-    pub fn is_slow(&self, now: Moment) -> bool {
-        if self.has_lane() { &self.lane } else { &self.main }.is_slow(now)
-    }
-
-    pub fn is_lagging(&self, now: Moment) -> bool {
-        self.main.is_lagging(now) || self.lane.is_lagging(now)
-    }
-
     /// The builder answers the lane on the main link that it has greeted.
     fn has_lane(&self) -> bool {
         self.lane.is_up() && self.lapses.is_some()

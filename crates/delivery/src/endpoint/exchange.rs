@@ -32,14 +32,20 @@ const PASSED_BYTES: (u64, u64) = (4 << 20, 16 << 20);
 const UNPAID_BYTES: (u64, u64) = (64 << 10, 256 << 10);
 /// What the others are sent of strangers' unpaid requests, questions included, before busy links are left out.
 const STRANGERS_BYTES: (u64, u64) = (32 << 10, 256 << 10);
-/// The least time between the batches of all that is not urgent.
-const BATCH: Duration = Duration::from_millis(50);
+/// The requests that the others are asked about, counted once for each of them, a second and at once: 50 a second among 40.
+/// Every node has budgets of its own, so only this bounds what their retries together make builders send each other.
+const ASKED_ON: (u64, u64) = (2_000, 8_000);
+/// What each of those counts as at least, toward a flood.
+const ASKED_BYTES: u64 = 64;
+/// The least time between the batches of all that is not urgent. It is twice that if a batch goes by many links.
+const BATCH: (Duration, usize) = (Duration::from_millis(50), 16);
 
 pub(crate) struct Exchange {
     pub signer: Signer,
     pub mesh: Mesh,
     passed: [Budget; 2],
     unpaid: Budget,
+    asked_on: Budget,
     /// For low ranks and for high ones, so that a carrier's busy neighbours take nothing from its quiet ones.
     strangers: [Excess; 2],
     batch: Vec<(LinkId, Message)>,
@@ -64,6 +70,7 @@ impl Exchange {
             signer: Signer::new(key, epoch),
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),
             unpaid: Budget::new(UNPAID_BYTES.0, UNPAID_BYTES.1, now),
+            asked_on: Budget::new(ASKED_ON.0, ASKED_ON.1, now),
             strangers: [STRANGERS_BYTES; 2].map(|bytes| Excess::new(bytes, now)),
             batch: Vec::new(),
             next_batch_at: now,
@@ -169,7 +176,11 @@ impl Exchange {
         } else if finding == Finding::Holding {
             is_for_others.then_some(Ground::Confirmed)
         } else {
-            (is_outbid && request.rank > 0).then_some(Ground::Unpaid)
+            // A large parcel's repeats come as junk. Those may have half of the budget, or a builder that no carrier
+            // reaches would never give its quote.
+            let is_spare = request.wanted & self.mesh.own == 0
+                && self.unpaid.left(cx.now) > UNPAID_BYTES.1 / 2;
+            (is_outbid && (request.rank > 0 || is_spare)).then_some(Ground::Unpaid)
         };
         self.answer(link, &request, [(key, finding)]);
         let paid = paid_bytes(&request, offer.paid_sat.unwrap_or(0));
@@ -183,10 +194,11 @@ impl Exchange {
     fn is_of_a_flood(&mut self, link: LinkId, request: &Request, cx: &Context<'_>) -> bool {
         // A bump loop has credit. No carrier has looked at what it sends us itself.
         let is_unvetted = request.is_urgent && request.path.is_empty();
+        let least_bytes = ASKED_BYTES * u64::from((request.wanted & self.mesh.ready).count_ones());
         let excess = &mut self.strangers[usize::from(request.rank > u8::MAX / 2)];
         let is_of_a_flood = request.wanted & !self.mesh.own != 0
             && (is_unvetted || cx.intake.is_stranger(origin_of(link, request)))
-            && excess.is_exceeded_by(link, request_bytes(&request.body), cx.now);
+            && excess.is_exceeded_by(link, request_bytes(&request.body).max(least_bytes), cx.now);
         self.dropped += u64::from(is_of_a_flood);
         is_of_a_flood
     }
@@ -242,18 +254,12 @@ impl Exchange {
 
     /// Sends a request on its way to each of its wanted builders.
     pub fn pass_on(&mut self, request: &Request, neighbours: &Neighbours, outbox: &mut Outbox) {
-        for (wanted, link) in self
-            .mesh
-            .shares(request.wanted, neighbours)
-            .into_iter()
-            .filter(|_| request.path.len() <= MAX_HOPS)
-        {
-            self.send(
-                link,
-                Request { wanted, ..request.clone() }.into(),
-                request.is_urgent,
-                outbox,
-            );
+        // Among strained builders, only a rescue's first copy leaves outside a batch.
+        let is_urgent = request.is_urgent && (request.is_wide || !self.mesh.is_strained);
+        let shares = self.mesh.shares(self.mesh.wanted_by(request), neighbours);
+        for (wanted, link) in shares.into_iter().filter(|_| request.path.len() <= MAX_HOPS) {
+            let request = Request { wanted, is_urgent, ..request.clone() };
+            self.send(link, request.into(), is_urgent, outbox);
         }
     }
 
@@ -270,8 +276,9 @@ impl Exchange {
     pub(super) fn send_patient(&mut self, watches: &Watches, outbox: &mut Outbox, now: Moment) {
         self.signer.sign(false, watches, outbox, now);
         if !self.batch.is_empty() && self.next_batch_at <= now {
-            self.next_batch_at = now + BATCH;
             self.batch.sort_by_key(|(link, _)| *link);
+            let links = self.batch.chunk_by(|one, other| one.0 == other.0).count();
+            self.next_batch_at = now + BATCH.0 * (1 + u32::from(links > BATCH.1));
             self.batch.drain(..).for_each(|(link, message)| outbox.send(link, message));
         }
     }
@@ -302,12 +309,21 @@ impl Exchange {
             Body::Parcel(id, txs) => [question_about(*id, txs)].into(),
             Body::Questions(questions) => questions.clone(),
         };
+        // A quarter of the burst is kept for rescues, and another for links that have credit.
+        let is_stranger = cx.intake.is_stranger(origin_of(link, &request));
+        let kept = (u64::from(!request.is_urgent) + u64::from(is_stranger)) * ASKED_ON.1 / 4;
+        if self.asked_on.left(cx.now) < kept + copies {
+            return self.dropped += 1;
+        }
+        // A retry's question can wait for a batch.
+        request.is_urgent &= request.is_wide;
         if self.pay(
             link,
             &request,
             copies * (REQUEST_OPS + PASSED_NAME_OPS * names(&questions)),
             cx,
         ) {
+            self.asked_on.spend(copies, cx.now);
             request.body = Body::Questions(questions);
             request.path.push(link.0);
             self.pass_on(&request, neighbours, cx.outbox);

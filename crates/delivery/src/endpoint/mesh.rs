@@ -1,10 +1,11 @@
 //! Which builders have links to each other, by their heartbeats. Two that publish no address have none.
 
-use ferro_wire::LinkId;
+use ferro_wire::carry::Request;
 use ferro_wire::courier::BuilderSet;
 use ferro_wire::heartbeat::BuilderStatus;
+use ferro_wire::{LinkId, Moment};
 
-use crate::builders::positions;
+use crate::builders::{Builders, positions};
 use crate::neighbours::Neighbours;
 
 pub(crate) struct Mesh {
@@ -12,18 +13,38 @@ pub(crate) struct Mesh {
     /// Each builder's peers, by its position. One that is not ready passes nothing on, and has none here.
     peers: [BuilderSet; BuilderSet::BITS as usize],
     /// The others that say that they are ready.
-    ready: BuilderSet,
+    pub ready: BuilderSet,
+    /// See [`Builders`].
+    spared: BuilderSet,
+    swamped: BuilderSet,
+    pub is_strained: bool,
 }
 
 impl Mesh {
     pub fn new(own: BuilderSet) -> Self {
-        Self { own, peers: [0; _], ready: 0 }
+        Self { own, peers: [0; _], ready: 0, spared: 0, swamped: 0, is_strained: false }
     }
 
-    pub fn handle_beat(&mut self, builder: u16, status: &BuilderStatus) {
+    pub fn handle_beat(
+        &mut self,
+        builder: u16,
+        status: &BuilderStatus,
+        all: &Builders,
+        now: Moment,
+    ) {
+        (self.spared, self.swamped) = (all.spared(), all.swamped);
+        self.is_strained = all.is_strain_wide(now);
         let bit = ferro_relay::heartbeats::bit_of(builder) & !self.own;
         self.peers[usize::from(builder)] = if status.is_ready { status.builder_peers } else { 0 };
         self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };
+    }
+
+    /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace.
+    pub fn wanted_by(&self, request: &Request) -> BuilderSet {
+        let spared = if request.is_urgent { 0 } else { self.spared };
+        request.wanted
+            & !spared
+            & if request.is_first_copy() { BuilderSet::MAX } else { !self.swamped }
     }
 
     /// Shares the `wanted` builders out among our links, each to the one that begins its shortest way.

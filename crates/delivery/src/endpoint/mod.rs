@@ -318,6 +318,13 @@ impl Endpoint {
         self.send_checked(link, held, cx.outbox);
     }
 
+    pub(crate) fn vouch(&mut self, link: LinkId, outbox: &mut Outbox) {
+        if self.judge.watches.has_asker(Asker::Courier(link)) {
+            let lapses = self.judge.watches.lapses(Asker::Courier(link));
+            self.replies.send(link, CourierMessage::Vouch(lapses), outbox);
+        }
+    }
+
     fn send_checked(&mut self, link: LinkId, held: u16, outbox: &mut Outbox) {
         let lapses = self.judge.watches.lapses(Asker::Courier(link));
         self.replies.send(link, CourierMessage::Checked(Checked { held, lapses }), outbox);

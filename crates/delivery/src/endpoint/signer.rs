@@ -23,7 +23,7 @@ const MAX_REFUSALS: usize = 96;
 /// Askers cost nothing to make up. Beyond this many, which take about 20 MiB, only those that add to the pool are kept.
 const MAX_SUBSCRIBERS: usize = 100_000;
 /// One that has sent nothing for this long may be dropped.
-const IDLE: Duration = Duration::from_secs(20);
+const IDLE: Duration = Duration::from_secs(60);
 
 /// The way back to whoever has asked.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]

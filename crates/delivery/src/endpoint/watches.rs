@@ -100,6 +100,10 @@ impl Watches {
         self.askers.entry(asker).or_default();
     }
 
+    pub fn has_asker(&self, asker: Asker) -> bool {
+        self.askers.contains_key(&asker)
+    }
+
     /// Its watches go when their room is needed.
     pub fn remove_asker(&mut self, asker: Asker) {
         self.askers.remove(&asker);

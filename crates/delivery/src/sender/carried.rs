@@ -8,7 +8,7 @@ use rand::Rng;
 
 use super::Sender;
 use crate::Context;
-use crate::builders::missing;
+use crate::builders::is_most;
 use crate::contents::{question_about, request_bytes};
 use crate::parcel::Parcel;
 use crate::refusals::Prospect;
@@ -21,8 +21,6 @@ pub(super) const RETRY_BYTES: [(u64, u64); 2] = [(16 << 10, 128 << 10), (128 << 
 pub(super) const QUESTIONS: (u64, u64) = (2_000, 512);
 /// A request with more renewals than this goes behind all else, and a builder that is behind may skip it.
 const FEW_RENEWALS: usize = 8;
-/// If more payments than this seem lost, each builder is asked separately. The one that lost them must not pass the questions on.
-const FEW_LOST: usize = 16;
 /// The attempts that a new carrier is tried for.
 const TRIED_ON_NEW_LINK: usize = 512;
 
@@ -57,7 +55,7 @@ impl Sender {
         for id in Vec::from_iter(
             self.due.iter().map(|(_, id)| *id).take(TRIED_ON_NEW_LINK).filter(is_stuck),
         ) {
-            let request = self.offer(id, self.parcels[&id].silent());
+            let request = Request { is_wide: false, ..self.offer(id, self.parcels[&id].silent()) };
             send(&request, &[link], &mut self.first[1], cx);
         }
     }
@@ -82,54 +80,38 @@ impl Sender {
         None
     }
 
-    /// A flooded builder reads a courier without credit so late that it may never earn any. So a new package does
-    /// not wait for that to happen again, unless the way through carriers is slow too.
-    pub(super) fn bypass_slow_links(
-        &mut self,
-        id: ParcelId,
-        lacking: BuilderSet,
-        cx: &mut Context<'_>,
-    ) {
-        let slow = lacking & self.courier.slow(cx.now);
-        let wanted = missing(self.builders.ready(cx.now), slow & !self.silences.among(slow));
-        if wanted != 0 {
-            self.send_again(id, wanted, &self.neighbours.for_package(cx.routes), cx);
-        }
-    }
-
-    /// Sends a parcel through every carrier, unless it `needs_one` only. Returns false if the budget is spent.
-    pub(super) fn send_copies(
-        &mut self,
-        id: ParcelId,
-        wanted: BuilderSet,
-        needs_one: bool,
-        cx: &mut Context<'_>,
-    ) -> bool {
-        let links = match needs_one {
-            true => self.neighbours.for_package(cx.routes).into_iter().take(1).collect(),
-            false => self.neighbours.for_retry(&mut self.rng),
-        };
-        self.send_again(id, wanted, &links, cx)
-    }
-
-    fn send_again(
+    /// Sends a parcel through these carriers. The first `wide` give each builder a copy, and the others' copies enter by
+    /// one builder, which so passes on only one. Returns false if the budget is spent.
+    pub(super) fn send_again(
         &mut self,
         id: ParcelId,
         wanted: BuilderSet,
         links: &[LinkId],
+        wide: usize,
         cx: &mut Context<'_>,
     ) -> bool {
         let urgency = usize::from(self.parcels[&id].is_urgent);
-        // Half of the budget is kept for the parcels that builders are known to lack.
-        if self.retries[Prospect::Good as usize][urgency].left(cx.now) <= RETRY_BYTES[urgency].1 / 2
-        {
-            return false;
-        }
         let request = Request { turn: self.rng.random(), ..self.offer(id, wanted) };
-        let is_sent =
-            send(&request, links, &mut self.retries[Prospect::Good as usize][urgency], cx);
+        let budget = &mut self.retries[Prospect::Good as usize][urgency];
+        // Half of the budget is kept for the parcels that builders are known to lack.
+        let is_sent = budget.left(cx.now) > RETRY_BYTES[urgency].1 / 2 && !links.is_empty();
+        if is_sent {
+            let (to_each, to_one) = links.split_at(wide.min(links.len()));
+            send(&request, to_each, budget, cx);
+            send(&Request { is_wide: false, ..request }, to_one, budget, cx);
+        }
         self.stats.retries += u64::from(is_sent);
         is_sent
+    }
+
+    /// Asks about a parcel through every carrier.
+    pub(super) fn probe(&mut self, id: ParcelId, wanted: BuilderSet, cx: &mut Context<'_>) {
+        let (asker, parcel) = (self.enrol(id), &self.parcels[&id]);
+        let body =
+            Body::Questions([question_about(parcel.carried_id(), &parcel.contents.txs)].into());
+        let request = Request { asker, turn: self.rng.random(), ..Request::patient(wanted, body) };
+        let links = self.neighbours.for_retry(None, &mut self.rng);
+        send(&request, &links, &mut self.first[0], cx);
     }
 
     pub(super) fn ask_by_carrier(&mut self, id: ParcelId, builders: BuilderSet) {
@@ -137,10 +119,8 @@ impl Sender {
         let doubt = match builders & answers.given & !answers.holding {
             _ if *is_urgent => Doubt::Grave,
             0 if !is_new => Doubt::Renewal,
-            _ if 2 * answers.given.count_ones() >= self.builders.others.count_ones() => {
-                Doubt::Slight
-            }
-            _ => Doubt::Grave,
+            _ if is_most(builders, self.builders.others) => Doubt::Grave,
+            _ => Doubt::Slight,
         };
         add(&mut self.asking, (doubt, id), builders);
     }
@@ -177,55 +157,55 @@ impl Sender {
                 && let Some((id, wanted)) = self.lacked[prospect][urgency]
                     .pop(|id, _| self.parcels[&id].contents.cost_bytes())
             {
-                let request = self.offer(id, wanted);
+                // Builders pass on a payment that their pools take, in batches.
+                let is_wide = urgency == 1
+                    || self.builders.may_fan_out(cx.now)
+                    || prospect != Prospect::Good as usize;
+                let request = Request { is_wide, ..self.offer(id, wanted) };
                 self.retries[prospect][urgency].spend(request_bytes(&request.body), cx.now);
                 self.stats.retries += 1;
                 self.send_by_one(request, cx);
                 let attempt = self.expect(id, wanted, None, cx.now);
                 (attempt.silent, attempt.resent) =
                     (attempt.silent | wanted, attempt.resent | wanted);
+                attempt.is_lacked = true;
             }
         }
         self.send_questions(cx);
     }
 
     fn send_questions(&mut self, cx: &mut Context<'_>) {
-        // Slow answers mean busy builders, so fewer are asked for.
-        let price = if self.is_slow() { 4 } else { 1 };
-        let mut lots: [Vec<_>; 4] = Default::default();
+        let mut lots: [Vec<_>; 3] = Default::default();
         while self.questions.solvent_at() <= cx.now
             && let Some(((doubt, id), wanted)) = self.asking.pop(|_, _| 1)
         {
             let parcel = &self.parcels[&id];
             let question = question_about(parcel.carried_id(), &parcel.contents.txs);
-            self.questions.spend(price * question.names.len() as u64, cx.now);
-            let kind = if parcel.is_package { 3 } else { doubt as usize };
+            self.questions.spend(question.names.len() as u64, cx.now);
+            let kind = if parcel.is_package { 2 } else { usize::from(doubt == Doubt::Renewal) };
             lots[kind].push((id, wanted, question));
         }
-        let [mut lost, mut payments, mut renewals, packages] = lots;
-        if lost.len() <= FEW_LOST || self.is_slow() {
-            payments.splice(..0, lost.drain(..));
-        }
+        let [mut payments, mut renewals, packages] = lots;
         if renewals.len() <= FEW_RENEWALS {
             payments.append(&mut renewals);
         }
-        let is_wide = self.may_be_split(cx.now);
-        self.send_lots(&lost, (u8::MAX, true), cx);
-        self.send_lots(&payments, (u8::MAX, is_wide), cx);
-        self.send_lots(&packages, (u8::MAX, is_wide), cx);
-        self.send_lots(&renewals, (RENEWALS_RANK, is_wide), cx);
+        self.send_lots(&payments, u8::MAX, cx);
+        self.send_lots(&packages, u8::MAX, cx);
+        self.send_lots(&renewals, RENEWALS_RANK, cx);
     }
 
     fn send_lots(
         &mut self,
         questions: &[(ParcelId, BuilderSet, Question)],
-        (rank, is_wide): (u8, bool),
+        rank: u8,
         cx: &mut Context<'_>,
     ) {
         for lot in questions.chunks(MAX_ASKED / 2) {
             let asker = lot.iter().fold(0, |_, (id, ..)| self.enrol(*id));
             let wanted = lot.iter().fold(0, |all, (_, wanted, _)| all | wanted);
             let body = Body::Questions(lot.iter().map(|(.., question)| question.clone()).collect());
+            // A few builders that the others have not reached may be cut from each other too.
+            let is_wide = !is_most(wanted, self.builders.others) || self.may_be_split(cx.now);
             let plain = Request::patient(wanted, body);
             let request = Request { asker, rank, is_wide, subscribes: true, ..plain };
             let carrier = self.send_by_one(request, cx);
@@ -243,10 +223,15 @@ impl Sender {
         let body = Body::Parcel(parcel.carried_id(), txs);
         Request {
             asker,
-            is_urgent: parcel.is_urgent && parcel.is_new,
+            is_urgent: parcel.is_rescue(),
             turn: self.neighbours.turn,
             ..Request::urgent(wanted, body)
         }
+    }
+
+    /// Whether no single builder of a few can be left to pass a request on.
+    fn may_be_split(&self, now: Moment) -> bool {
+        !self.is_answered(now) && self.builders.may_fan_out(now)
     }
 
     /// Has statements find a parcel by its keys, and returns its asker.

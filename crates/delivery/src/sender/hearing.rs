@@ -115,7 +115,10 @@ impl Sender {
 
     /// Takes a builder's newest heartbeat.
     pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat, now: Moment) {
-        let (changes, bit) = (self.builders.handle_beat(builder, beat), bit_of(builder));
+        let (changes, bit) = (self.builders.handle_beat(builder, beat, now), bit_of(builder));
+        self.builders.note_lateness(builder, self.courier.linked() & bit != 0);
+        self.courier.busy = self.builders.busy;
+        self.vouchings[usize::from(builder)].slack = 2 * self.builders.slack();
         self.courier
             .handle_builder_peers(bit, beat.status.is_ready.then_some(beat.status.builder_peers));
         self.courier.note_heartbeat(now);
@@ -124,7 +127,6 @@ impl Sender {
         }
         if changes.is_newly_ready {
             self.courier.handle_return(bit);
-            self.silences.end(bit);
             self.searching.started_at = now;
         }
         self.ask_late_builder(builder, now);

@@ -1,21 +1,15 @@
 //! The one loop that sees each of the node's own parcels to the builders: send, wait for answers, and try the
 //! next way.
 //!
-//! | Step | A package | A payment |
-//! |---|---|---|
-//! | At once | the [`Courier`], or three carriers if that lacks links | one carrier, while gossip says nothing of it |
-//! | After each wait | all outbound peers, for the builders that are silent | the same |
-//! | After two, without a courier | a search by all gossip links, and another every ten seconds | the same |
-//! | At last | | the courier, to those builders alone |
-//!
-//! This file takes parcels in and lets them go. `hearing` takes the builders' answers, `steps` has the timers,
-//! `silences` spares slow builders, `carried` and `searching` make the requests to carriers, `receipts` tells wallets, and `tallies` ladders.
+//! This file takes parcels in and lets them go. `hearing` takes the builders' answers, `retries` follows up their
+//! silence, `steps` has the rounds, `carried` and `searching` make the requests to carriers, `receipts` tells wallets,
+//! and `tallies` ladders.
 
 mod carried;
 mod hearing;
 mod receipts;
+mod retries;
 mod searching;
-mod silences;
 mod steps;
 mod tallies;
 
@@ -35,8 +29,7 @@ use rand_chacha::ChaCha8Rng;
 use self::carried::{Asker, Doubt, FIRST_BYTES, QUESTIONS, RETRY_BYTES};
 pub use self::receipts::{BuilderRefusal, News, Receipts};
 use self::searching::Searching;
-use self::silences::Silences;
-use self::steps::{DOUBTFUL_PAYMENTS, LEAST_WAITS, Timers};
+use self::steps::Timers;
 use self::tallies::Tallies;
 pub use self::tallies::Tally;
 use crate::builders::Builders;
@@ -73,16 +66,13 @@ pub(crate) struct Sender {
     asking: FairQueue<(Doubt, ParcelId), BuilderSet>,
     lacked: [[FairQueue<ParcelId, BuilderSet>; 2]; Prospect::ALL.len()],
     timers: Timers,
-    silences: Silences,
     tallies: Tallies,
     /// For payments and for packages, which must not be tied to each other.
     askers: [Asker; 2],
-    /// How long most builders have lately taken to answer. This pair and the others are for the patient and the urgent.
-    lags: [Duration; 2],
+    /// These pairs are for the patient and the urgent.
     first: [Budget; 2],
     retries: [[Budget; 2]; Prospect::ALL.len()],
     questions: Budget,
-    doubtful_payments: Budget,
     searching: Searching,
     /// A member of each package that has lately come in no batch.
     pub lone: Generations<Txid, (), 256>,
@@ -130,7 +120,6 @@ impl Sender {
         Self {
             courier,
             vouchings: vec![Vouchings::default(); builders.ids.len()],
-            silences: Silences::new(builders.ids.len()),
             builders,
             neighbours: Neighbours::default(),
             permissions,
@@ -147,11 +136,9 @@ impl Sender {
             timers: Timers::default(),
             tallies: Tallies::default(),
             askers: Default::default(),
-            lags: Default::default(),
             first: [FIRST_BYTES; 2].map(budget),
             retries: Prospect::ALL.map(|_| RETRY_BYTES.map(budget)),
             questions: budget(QUESTIONS),
-            doubtful_payments: budget(DOUBTFUL_PAYMENTS),
             searching: Searching::new(now),
             lone: Generations::default(),
             verified: Generations::default(),
@@ -179,20 +166,24 @@ impl Sender {
             return self.ask(id, lacking, cx.now);
         }
         self.courier.warm_up(cx.now);
-        let is_in_herd = self.courier.offer_new(id, lacking, is_lone, cx.now);
+        let postponed = self.courier.offer_new(id, lacking, is_lone, cx.now);
+        let is_in_herd = postponed.is_some();
         self.parcels.entry(id).and_modify(|parcel| parcel.is_in_herd = is_in_herd);
         self.courier.handle_timeout(&self.parcels, cx.outbox, cx.now);
         let lacks_courier = 2 * self.courier.links() < self.builders.others.count_ones() as usize;
         if lacks_courier && self.permissions.packages_by_carrier {
             self.send_first(id, cx);
-        } else if !is_in_herd && self.permissions.packages_by_carrier {
-            self.bypass_slow_links(id, lacking, cx);
+        } else if !is_in_herd && self.permissions.packages_by_carrier && !self.is_answered(cx.now) {
+            // A flooded builder reads a courier without credit so late that it may never earn any.
+            let links = self.neighbours.for_package(cx.routes);
+            let wide = if self.builders.may_fan_out(cx.now) { links.len() } else { 0 };
+            self.send_again(id, lacking, &links, wide, cx);
         }
         // A group hands over each fired record again when it is committed. The rounds look after that many.
         if !is_in_herd {
             self.ask(id, self.builders.others & !lacking, cx.now);
         }
-        self.begin_delivery(id, lacking, None, cx.now);
+        self.begin_delivery(id, lacking, None, cx.now).postponed = postponed.unwrap_or(0);
     }
 
     /// The same for a payment. Returns until when gossip should say nothing of it, if it has left through a carrier.
@@ -206,7 +197,7 @@ impl Sender {
         self.insert(id, contents, false, cx).filter(|_| is_new)?;
         let carrier = self.send_first(id, cx);
         self.begin_delivery(id, self.builders.others, carrier, cx.now);
-        carrier.map(|_| cx.now + LEAST_WAITS[usize::from(self.parcels[&id].is_urgent)])
+        carrier.map(|_| cx.now + retries::first_wait(self.parcels[&id].is_urgent))
     }
 
     /// Sends a parcel again to the builders that refused it, because it may be acceptable now.

@@ -11,7 +11,9 @@ use ferro_wire::courier::{BuilderSet, ParcelId};
 
 use super::Sender;
 use super::carried::send;
+use super::steps::ROUND;
 use crate::Context;
+use crate::builders::is_most;
 use crate::parcel::{Attempt, Occasion, Parcel};
 use crate::searches::{ASSURED_BYTES, ECHO, LEAST_COPIES};
 
@@ -44,7 +46,7 @@ impl Searching {
     /// The budget of a search, what it costs, and what it must leave.
     fn terms(&mut self, occasion: Occasion, parcel: &Parcel) -> (&mut Budget, u64, u64) {
         match occasion {
-            Occasion::First if parcel.is_urgent && parcel.is_new => (&mut self.vain, SEARCH, 0),
+            Occasion::First if parcel.is_rescue() => (&mut self.vain, SEARCH, 0),
             Occasion::First => (&mut self.vain, SEARCH, VAIN_SEARCHES.1 / 2),
             Occasion::Retry => (&mut self.repeats, parcel.contents.cost_bytes(), 0),
             Occasion::Renewal => {
@@ -56,7 +58,7 @@ impl Searching {
 
 impl Sender {
     /// Sends a search for a parcel that no carrier has got most builders to answer for, if the node has no better way.
-    /// Returns when to look again, if it is only too soon.
+    /// Returns when to look again, while it needs one.
     pub(super) fn search(
         &mut self,
         (id, attempt): (ParcelId, &mut Attempt),
@@ -64,7 +66,6 @@ impl Sender {
         cx: &mut Context<'_>,
     ) -> Option<Moment> {
         let (parcel, started_at) = (&self.parcels[&id], self.searching.started_at);
-        let is_most = |builders: BuilderSet| 2 * builders.count_ones() > expected.count_ones();
         let decided = parcel.answers.holding | parcel.answers.refusals.by(|_| true);
         let is_owed = parcel.is_new || missing & !decided != 0 || parcel.answered_at < started_at;
         let wanted = match parcel.searched_at {
@@ -73,7 +74,9 @@ impl Sender {
             None => 0,
         };
         // Heartbeats cross links in both directions, so they show that there is a way to find.
-        if !is_most(wanted) || self.courier.links() > 0 || wanted & self.builders.ready(cx.now) == 0
+        if !is_most(wanted, expected)
+            || self.courier.links() > 0
+            || wanted & self.builders.ready(cx.now) == 0
         {
             return None;
         }
@@ -85,7 +88,7 @@ impl Sender {
         };
         let (budget, cost, kept) = self.searching.terms(occasion, parcel);
         if budget.left(cx.now) < kept + cost {
-            return None;
+            return Some(cx.now + ROUND[1]);
         }
         // A stranger that gets it from us learns its source, as a builder does from the courier.
         let links = self
@@ -99,7 +102,7 @@ impl Sender {
             (parcel.searched_at, attempt.search) = (Some(cx.now), Some(occasion));
             self.stats.retries += 1;
         }
-        None
+        Some(cx.now + REPEAT_AFTER)
     }
 
     /// Most builders have answered for a parcel after a search.

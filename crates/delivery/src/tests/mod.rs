@@ -210,6 +210,8 @@ impl Network {
             refilled: ferro_wire::heartbeat::Refilled::Wholly,
             builder_peers: 0,
             snapshot: None,
+            listeners: 0,
+            is_behind: false,
         };
         let word = ReceivedBeat {
             status,

@@ -40,7 +40,7 @@ impl Node {
                     && self.orders.builder_index().is_some_and(|own| wanted & bit_of(own) != 0)
                 {
                     beacon.handle_ask(peer.link, nonce);
-                    beacon.advance(&self.pool, &mut self.outbox, self.clock.now);
+                    self.handle_heartbeat_timeout();
                 }
             }
             _ if is_visiting_courier(peer) => {}
@@ -79,7 +79,11 @@ impl Node {
 
     pub(super) fn handle_heartbeat_timeout(&mut self) {
         if let Some(beacon) = &mut self.beacon {
-            beacon.advance(&self.pool, &mut self.outbox, self.clock.now);
+            beacon.is_congested = self.delivery.is_congested();
+            beacon.is_behind = self.intake.is_behind();
+            for link in beacon.advance(&self.pool, &mut self.outbox, self.clock.now) {
+                self.delivery.vouch(link, &mut self.outbox);
+            }
         }
     }
 

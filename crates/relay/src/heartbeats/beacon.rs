@@ -25,6 +25,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Unasked heartbeats in each interval. So however many couriers listen, and however an attacker moves the
 /// price, they cost a builder at most 2,000 small messages a second.
 const BEATS_PER_LOOK: usize = 200;
+/// Listeners ask for a heartbeat if a round of them takes much longer than this.
+const LOOKS_PER_ROUND: usize = 75;
 
 /// Tells each listener of a builder's status: at once, when it changes, and every few seconds.
 #[derive(Debug)]
@@ -45,6 +47,10 @@ pub struct Beacon {
     seen_changes: u64,
     next_look_at: Moment,
     is_ready: bool,
+    /// Whether the next heartbeats say that payments wait for its processor.
+    pub is_behind: bool,
+    /// Whether its network is full. Then regular heartbeats go out half as often, to make room for rescues.
+    pub is_congested: bool,
     refilled: Refilled,
     tip: BuildersTip,
     snapshot: Option<[u8; 32]>,
@@ -66,6 +72,8 @@ impl Beacon {
             seen_changes: 0,
             next_look_at: now,
             is_ready: false,
+            is_behind: false,
+            is_congested: false,
             refilled: Refilled::Partly,
             tip,
             snapshot: None,
@@ -129,27 +137,31 @@ impl Beacon {
         answers_at.min(self.beats_at(pool))
     }
 
-    /// Sends the heartbeats that are due.
-    pub fn advance(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) {
-        if self.beats_at(pool) <= now {
-            self.beat(pool, outbox, now);
-        }
+    /// Sends the heartbeats that are due. Returns the links that have had one unasked.
+    pub fn advance(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) -> Vec<LinkId> {
+        let beaten =
+            if self.beats_at(pool) <= now { self.beat(pool, outbox, now) } else { Vec::new() };
         if !self.unanswered.is_empty() && self.signatures.solvent_at() <= now {
             self.signatures.spend(1, now);
             self.answer(pool, outbox, now);
         }
+        beaten
+    }
+
+    fn period(&self) -> Duration {
+        PERIOD * (1 + u32::from(self.is_congested))
     }
 
     fn beats_at(&self, pool: &Pool) -> Moment {
         let is_still = self.rest.is_none() && self.seen_changes == pool.totals().stats.changes;
         match self.told {
             _ if self.listeners.is_empty() => Moment::NEVER,
-            Some((_, at)) if is_still => self.next_look_at.max(at + PERIOD),
+            Some((_, at)) if is_still => self.next_look_at.max(at + self.period()),
             _ => self.next_look_at,
         }
     }
 
-    fn beat(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) {
+    fn beat(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) -> Vec<LinkId> {
         self.next_look_at = now + LOOK_INTERVAL;
         if self.rest.is_none() {
             self.seen_changes = pool.totals().stats.changes;
@@ -157,20 +169,26 @@ impl Beacon {
             // A small change of price waits for the next period.
             let can_wait = |(told, at): (BuilderStatus, Moment)| {
                 let is_near = told.report == status.report || status.report.is_near(told.report);
-                is_near && now - at < PERIOD
+                is_near && now - at < self.period()
             };
             if self.told.is_some_and(can_wait) {
-                return;
+                return Vec::new();
             }
             self.told = Some((status, now));
         }
         let heartbeat = self.sign(pool, Nonce::default(), now);
+        let least =
+            (self.listeners.len() / LOOKS_PER_ROUND).clamp(BEATS_PER_LOOK / 2, BEATS_PER_LOOK);
+        let count = if self.is_congested { least } else { BEATS_PER_LOOK };
         let start = self.rest.take().unwrap_or(Bound::Unbounded);
         let mut links = self.listeners.range((start, Bound::Unbounded));
-        for (link, _) in links.by_ref().take(BEATS_PER_LOOK).filter(|(_, nonce)| nonce.is_none()) {
-            outbox.send(*link, HeartbeatMessage::Beat(heartbeat.clone()));
-        }
+        let unasked = links.by_ref().take(count).filter(|(_, nonce)| nonce.is_none());
+        let beaten = Vec::from_iter(unasked.map(|(link, _)| *link));
+        beaten
+            .iter()
+            .for_each(|link| outbox.send(*link, HeartbeatMessage::Beat(heartbeat.clone())));
         self.rest = links.next().map(|(link, _)| Bound::Included(*link));
+        beaten
     }
 
     fn answer(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) {
@@ -201,7 +219,17 @@ impl Beacon {
 
     fn status(&self, report: Report) -> BuilderStatus {
         let builder_peers = self.builder_peers.values().fold(0, |set, bit| set | bit);
-        let Self { is_ready, tip, refilled, snapshot, .. } = *self;
-        BuilderStatus { is_ready, tip, report, refilled, builder_peers, snapshot }
+        let Self { is_ready, tip, refilled, snapshot, is_behind, .. } = *self;
+        let listeners = self.listeners.len() as u32;
+        BuilderStatus {
+            is_ready,
+            tip,
+            report,
+            refilled,
+            builder_peers,
+            snapshot,
+            listeners,
+            is_behind,
+        }
     }
 }

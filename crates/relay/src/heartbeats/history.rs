@@ -119,8 +119,16 @@ mod tests {
         let mut hear = |refilled, height, report| {
             let tip = BuildersTip { height, ..MemoryView::new().tip().into() };
             let (builder_peers, snapshot) = (0, None);
-            let status =
-                BuilderStatus { is_ready: true, tip, report, refilled, builder_peers, snapshot };
+            let status = BuilderStatus {
+                is_ready: true,
+                tip,
+                report,
+                refilled,
+                builder_peers,
+                snapshot,
+                listeners: 0,
+                is_behind: false,
+            };
             history.add(ReceivedBeat { status, round: Round(0), at: Moment::START, stamp: 0 });
             history.prices()
         };

@@ -8,6 +8,7 @@ use ferro_chain::ChainParams;
 use ferro_wire::courier::BuilderSet;
 use ferro_wire::heartbeat::{Heartbeat, HeartbeatMessage, Nonce, Proof};
 use ferro_wire::{LinkId, Moment, Purpose};
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -27,6 +28,8 @@ const OVERDUE: Duration = Duration::from_secs(5);
 const OVERDUE_ON_LINK: Duration = Duration::from_secs(9);
 /// Longer than any round trip.
 const SLOW_ANSWER: Duration = Duration::from_secs(1);
+/// A builder goes round its own listeners at this pace. Those that ask through peers wait as long, up to two periods.
+const WAIT_PER_LISTENER: Duration = Duration::from_micros(500);
 
 /// The rest of the node, as this part needs it.
 pub struct Context<'a> {
@@ -78,6 +81,8 @@ struct OwnLink {
     answered: Round,
     /// Its last heartbeat there is no older than this.
     heard_at: Moment,
+    /// The oldest question that it may not have answered there.
+    asked: (Round, Moment),
 }
 
 impl OwnLink {
@@ -97,6 +102,12 @@ impl OwnLink {
 }
 
 impl Builder {
+    /// How much longer than a period its heartbeats are apart.
+    fn slack(&self) -> Duration {
+        let listeners = self.history.last().map_or(0, |beat| beat.status.listeners);
+        (WAIT_PER_LISTENER * listeners).saturating_sub(PERIOD).min(PERIOD)
+    }
+
     fn is_linked_by(&self, link: LinkId) -> bool {
         self.links.iter().any(|ours| ours.id == link)
     }
@@ -113,7 +124,7 @@ impl Builder {
         let heard_at = self.history.last().map_or(Moment::START, |beat| beat.at);
         let on_link =
             !self.links.is_empty() && now - heard_at.max(self.linked_at) < OVERDUE_ON_LINK;
-        !on_link && (self.source.is_none() || now - heard_at >= OVERDUE)
+        !on_link && (self.source.is_none() || now - heard_at >= OVERDUE + self.slack())
     }
 
     /// The links that are known to lead to it.
@@ -212,6 +223,7 @@ impl Listener {
                 id: peer.link,
                 answered: Round::default(),
                 heard_at: now,
+                asked: Default::default(),
             });
             self.want(bit_of(position));
         }
@@ -303,7 +315,10 @@ impl Listener {
             return;
         }
         if now >= self.period_ends_at {
-            self.period_ends_at = now + PERIOD;
+            let mut slacks = Vec::from_iter(self.builders.iter().map(Builder::slack));
+            slacks.sort_unstable();
+            self.period_ends_at =
+                now + PERIOD + slacks.get(slacks.len() / 2).copied().unwrap_or_default();
             self.wanted |=
                 self.those(|builder| !builder.sends_unasked() || builder.is_overdue(now));
         }
@@ -332,10 +347,27 @@ impl Listener {
         let unserved = self.peers.iter().filter(|(_, asker)| asker.wanted != 0);
         let askers = unserved.map(|(link, asker)| (*link, *asker)).collect();
         let lost = own & self.those(|builder| builder.is_overdue(now));
-        let mut asks = BTreeMap::from_iter(self.peers.keys().map(|link| (*link, lost)));
-        for (builder, position) in self.builders.iter().zip(0..) {
+        // A few builders that have become late are no sign of bad peers, and would get a question through each. So one
+        // peer is asked, and none while there is a link.
+        let is_late = |builder: &Builder| builder.history.last().is_some_and(|it| it.is_fresh(now));
+        let are_few = 2 * lost.count_ones() < self.others.count_ones();
+        let late = if are_few { lost & self.those(is_late) } else { 0 };
+        let mut asks = BTreeMap::from_iter(self.peers.keys().map(|link| (*link, lost & !late)));
+        if let Some(one) = asks.values_mut().choose(&mut self.rng) {
+            *one |= late & self.those(|builder| builder.links.is_empty());
+        }
+        let round = self.rounds.next();
+        for (builder, bit) in self.builders.iter_mut().zip((0..).map(bit_of)) {
             for link in builder.routes(now) {
-                *asks.entry(link).or_default() |= wanted & bit_of(position);
+                *asks.entry(link).or_default() |= wanted & bit;
+            }
+            // Another question would only queue behind one that is slow to be answered.
+            for ours in builder.links.iter_mut().filter(|_| wanted & bit != 0) {
+                if ours.answered >= ours.asked.0 || now - ours.asked.1 >= OVERDUE_ON_LINK {
+                    ours.asked = (round, now);
+                } else if now - ours.asked.1 > SLOW_ANSWER {
+                    asks.entry(ours.id).and_modify(|wanted| *wanted &= !bit);
+                }
             }
         }
         let nonce = self.rounds.begin(Nonce(self.rng.random()), askers, now).nonce();

@@ -53,6 +53,8 @@ pub enum CourierMessage {
     Check(Vec<Question>),
     /// The answer to the oldest `Check`. The first on each link answers none: it starts the count of lapses.
     Checked(Checked),
+    /// The count of lapses, unasked. It comes with each heartbeat.
+    Vouch(u64),
 }
 
 /// What a builder says about a package.
@@ -164,6 +166,7 @@ impl CourierMessage {
             6 => Self::Held(reader.list(MAX_HELD, ParcelId::read)?),
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
+            11 => Self::Vouch(reader.varint()?),
             15 => Self::SlowDown(Duration::from_millis(reader.u32()?.into())),
             16 => Self::Paused(Duration::from_millis(reader.u32()?.into())),
             kind => return Err(WireError::UnknownKind(kind)),
@@ -179,6 +182,7 @@ impl CourierMessage {
             Self::Held(ids) => writer.u8(6).list(ids, |writer, id| id.write(writer)),
             Self::Check(questions) => writer.u8(9).list(questions, Question::write),
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),
+            Self::Vouch(lapses) => writer.u8(11).varint(*lapses),
             Self::Receipt(id, answer) => answer.write(id.write(writer.u8(2))),
             Self::Notice(id) => id.write(writer.u8(3)),
             Self::Hint(id) => id.write(writer.u8(4)),

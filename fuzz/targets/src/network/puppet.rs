@@ -282,6 +282,7 @@ impl World {
         match if kind < 224 { kind % 8 } else { 8 + kind % 2 } {
             8 => CourierMessage::SlowDown(Duration::from_millis(choices.number())),
             9 => CourierMessage::Paused(Duration::from_millis(choices.number())),
+            0 if kind >= 192 => CourierMessage::Vouch(choices.number()),
             0 if choices.flag() => CourierMessage::Hint(id),
             0 => CourierMessage::Notice(id),
             1 if kind >= 192 => CourierMessage::Held(vec![id; 2]),

@@ -113,6 +113,8 @@ impl World {
             report: Report { floor, next_block, backlog },
             builder_peers: choices.number().into(),
             snapshot: None,
+            listeners: choices.number() as u32,
+            is_behind: choices.flag(),
         };
         let mut heartbeat = Heartbeat::new(&self.puppets_key(), choices.number(), status, root);
         heartbeat.builder ^= u16::from(choices.byte() / 240);

@@ -8,6 +8,11 @@ fn census(trouble: &str) -> ferro_sim::Summary {
 }
 
 #[test]
+fn payments_reach_both_sides_of_builders_that_are_cut_in_two() {
+    assert!(census("cut").contested["payments"].count > 20);
+}
+
+#[test]
 fn payments_pass_censors_by_one_honest_carrier_while_heartbeats_are_late() {
     let payments = &census("censors").contested["payments"];
     assert!(payments.count > 20 && payments.max_s > 1.5, "no payment needed a retry");
