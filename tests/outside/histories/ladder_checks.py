@@ -1,0 +1,128 @@
+"""The promises about ladders."""
+# ruff: noqa: B023, E731
+# A check calls its lambda at once, or never.
+
+from nodes import BUILDERS, MEMBERS, NODES
+from truth import FOREVER, Truth
+
+
+class LadderChecks(Truth):
+    def deadline(self, c, chain, pick):
+        """The earliest or the latest that a copy of this ladder has."""
+
+        def of(d):
+            if "deadline" in d:
+                return d["deadline"]
+            parent = self.tx[d["all"][0]]["ins"][0][0]
+            height, shape = (
+                chain.get(parent, FOREVER) if chain else min([b["height"] for b in self.blocks_of[parent]] + [FOREVER]),
+                self.tx[d["rungs"][0]]["shape"],
+            )
+            lock = max(shape.get("locktime", 0), height + shape.get("sequence", 0) - 1)  # A count that would run out first starts there.
+            return d["blocks"] + (height if height + d["blocks"] > lock else lock)
+
+        return pick(of(d) for d in self.saves[c["rungs"][0]] if d["rungs"])
+
+    def ladders(self):
+        seen = {}
+        for it in self.rows:
+            txids = (it["pool"] or []) if it["k"] == "look" else it["txs"] if it["k"] == "block" else it["e"].get("txids", []) if it["k"] == "event" else []
+            [seen.setdefault(t, it["t"]) for t in txids]
+        ladders = {}
+        [ladders.setdefault(c["rungs"][0], c) for c in self.of["call"] if c["rungs"] and c["is"] != "no"]
+        last = self.of["audit"][-1]["tip"] if self.of["audit"] else None
+        for first, c in ladders.items():
+            rungs, above = c["rungs"], self.ancestors(first)
+            homes = {n for d in self.saves[first] for n in (MEMBERS if d["node"] == "gw" else [d["node"]])}
+            loose = {a for a in above if not any(b["t"] < c["t0"] - 30 and last and b["hash"] in self.chain(last) for b in self.blocks_of[a])}
+            foes = {r for t in loose | {first, rungs[-1]} for r in self.rivals(t)} | {
+                k for a in loose if self.tx[a]["shape"].get("version") == 3 for k in self.children[a]
+            }
+            foes = {t for f in foes | set(rungs) for t in self.descendants(f) | {f} if self.sent.get(t, FOREVER) < FOREVER} - set(rungs) - above
+            by_hand = any(t in d["txs"] for t in rungs for d in self.saves[t])
+
+            def rung_for(price, more=0):
+                lack = sum(max(0, price * self.tx[a]["vsize"] - self.tx[a]["fee"]) for a in loose)
+                return next((k for k, t in enumerate(rungs) if self.tx[t]["fee"] > max(lack + price * self.tx[t]["vsize"], more)), len(rungs) - 1)
+
+            # What it may pay: the price of a block, or its rivals', and one rung more for each block since.
+            began = max([c["t0"]] + [self.sent.get(a, FOREVER) for a in above])
+            steps = [(b["t0"], None) for b in self.block.values() if b.get("made", b["t"]) > began and b["prev"] and self.is_unlocked(b["prev"], first)]
+            steps += [(t - 2, rung_for(price * 1.1)) for n in homes | set(BUILDERS) for t, price in self.prices[n] if t > began - 2]
+            for f in foes:
+                then = [t for t in foes if self.sent[t] <= self.sent[f]]
+                steps.append(
+                    (
+                        self.sent[f] - 1,
+                        rung_for(
+                            max(self.tx[t]["fee"] / self.tx[t]["vsize"] for t in then),
+                            sum(self.tx[t]["fee"] for t in then) + sum(self.tx[t]["size"] for t in loose | {first}),
+                        )
+                        + 1,
+                    )
+                )
+            steps.sort(key=lambda step: step[0])
+            for k, txid in enumerate(rungs):
+                if txid in seen and not by_hand:
+                    allowed = 0
+                    for t, rung in steps:
+                        if t < seen[txid]:
+                            allowed = allowed + 1 if rung is None else max(allowed, rung)
+                    near = max(b["height"] for b in self.block.values() if b["t0"] < seen[txid]) >= self.deadline(c, None, min) - 2
+                    self.check(
+                        "L1 L3 a ladder pays no more than it must",
+                        near or k <= allowed,
+                        first,
+                        lambda: (seen[txid], c["node"], first, "rung", k, "allowed", allowed),
+                    )
+            if foes or by_hand or self.rivals(first) & above:
+                continue
+            highest = {}
+            for it, status in sorted((pair for t in rungs for pair in self.said[t]), key=lambda pair: pair[0]["t"]):
+                k = next((rungs.index(t) for t in status["txids"] if t in rungs), None)
+                if (
+                    k is None
+                    or status["state"] not in ("pooled", "waiting")
+                    or not self.is_owed(c, first, it["t0"], it["t"])
+                    or len({d["node"] for d in self.saves[first]}) > 1
+                ):
+                    continue
+                was, when = highest.get(it["node"], (0, 0))
+                if when < it["t0"] and not any(b["t0"] < it["t"] for t in rungs for b in self.blocks_of[t]):
+                    self.check("L4 a ladder does not step down", k >= was, first, lambda: (it["t"], it["node"], first, k, "after", was, when, status))
+                highest[it["node"]] = max((was, when), (k, it["t"]))
+                if "audit" in it and it["tip"] and c["method"] == "submitladder" and not any(b["t0"] < it["t"] for t in rungs for b in self.blocks_of[t]):
+                    # Surely passed over: by a block whose builder and this node were well for a while, and had the block before.
+                    passes = [
+                        b
+                        for b in self.block.values()
+                        if "node" in b
+                        and b["hash"] in self.chain(it["tip"])
+                        and b["t0"] > max(c["t"], self.block[b["prev"]]["t"]) + 1.5
+                        and not self.troubles(NODES, b["t0"] - 12, b["t"])
+                    ]
+                    self.check(
+                        "L2 a ladder climbs for each block that passes it over",
+                        k >= min(len(passes), len(rungs) - 1),
+                        first,
+                        lambda: (it["t"], it["node"], first, k, len(passes)),
+                    )
+            for b in self.block.values():
+                if b.get("chosen") is False and last and b["hash"] in self.chain(last) and b["height"] >= self.deadline(c, self.chain(b["hash"]), max):
+                    price = max([p for t, p in self.prices[b["node"]] if abs(t - b["t0"]) < 5] + [40])
+                    since = self.block[self.block[b["prev"]]["prev"]]["t"]
+                    fit = [h for h in homes if not self.troubles([h, b["node"]] if h != "r1" else NODES, min(since, b["t0"] - 12), b["t"])]
+                    if (
+                        fit
+                        and self.is_owed(c, rungs[-1], b["t0"] - 2, b["t"])
+                        and since < b["t0"] - 2
+                        and rung_for(2 * price) < len(rungs) - 1
+                        and self.is_unlocked(self.block[b["prev"]]["prev"], first)
+                    ):
+                        if not set(rungs) & set(self.chain(self.block[b["prev"]]["prev"])) or b["height"] == self.deadline(c, self.chain(b["hash"]), max):
+                            self.check(
+                                "L2 G4 a ladder meets its deadline",
+                                set(rungs) & set(self.chain(b["hash"])),
+                                first,
+                                lambda: (b["t0"], b["height"], c["node"], first),
+                            )
