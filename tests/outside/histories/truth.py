@@ -109,6 +109,32 @@ class Truth:
     def coins(self, txids):
         return {c for t in txids for c in self.tx[t]["ins"]}
 
+    def same_calls(self, c):
+        """The calls with the same members at the same node that may have taken effect, `c` among them."""
+        return [d for d in self.saves[c["all"][0]] if d["node"] == c["node"] and set(d["all"]) == set(c["all"])]
+
+    def surely_repeated(self, c):
+        """The acknowledged calls that `c` repeats, with no abandonment or burial possible in between."""
+        if "repeated" not in c:
+            ends = [e for d in self.same_calls(c) for name in [*d["maybe"], tuple(d.get("funding") or ())] for e in self.ends[c["node"], name]]
+            keep = min(self.o["keep"], 24 if any(d["method"] == "sendrawtransaction" for d in self.same_calls(c)) else FOREVER)
+            c["repeated"] = [
+                d
+                for d in self.same_calls(c)
+                if d["is"] == "ack"
+                and d["t"] < c["t0"]
+                and d["maybe"] == c["maybe"]
+                and d["method"].startswith("arm") == c["method"].startswith("arm")
+                and not any(e["end"] > d["t0"] and e["t0"] < c["end"] for e in ends)
+                and not self.may_be_buried(c["all"], c["end"], keep)
+            ]
+        return c["repeated"]
+
+    def is_older_wish(self, d, c):
+        """`d` repeats a call that was over before `c` was first made, so it cannot end `c`."""
+        first = min(it["t0"] for it in self.same_calls(c) + [c])
+        return any(it["t"] < first for it in self.surely_repeated(d))
+
     def bumps(self, c, at, is_strict=False):
         """The calls that may have superseded `c`, or a part of it. Strictly, an earlier call in doubt is void instead."""
         later = {
@@ -116,7 +142,7 @@ class Truth:
             for t in c["maybe"]
             for r in self.rivals(t) - c["maybe"]
             for d in self.saves[r]
-            if d["node"] == c["node"] and d["t" if is_strict else "end"] > c["t0"] and d["t0"] < at
+            if d["node"] == c["node"] and d["t" if is_strict else "end"] > c["t0"] and d["t0"] < at and not self.is_older_wish(d, c)
         }
         above = frozenset().union(*map(self.ancestors, c["all"]))
         return [d for d in later.values() if all(k in self.coins(c["maybe"]) or k[0] in d["maybe"] for k in self.coins(set(d["all"]) - above))]
