@@ -150,6 +150,8 @@ class Truth:
     def is_surely_superseded(self, c, d):
         if d["is"] != "ack" or d["t0"] < c["end"] or "arm" in c["method"] + d["method"] or d["maybe"] != set(d["all"]) or set(c["rungs"]) & set(d["all"]):
             return False
+        if any(it["t0"] < c["end"] for it in self.same_calls(d)):
+            return False  # It may be a repeat of a call from before `c`.
         old, new = c["txs"] + c["rungs"][:1], d["txs"] + d["rungs"][-1:]
         beaten = [t for t in old if self.rivals(t) & set(new)]
         paid = sum(self.tx[t]["fee"] for t in new if t not in c["maybe"] and not any(t in self.ancestors(o) for o in old))
