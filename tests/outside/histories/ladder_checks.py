@@ -7,21 +7,22 @@ from truth import FOREVER, Truth
 
 
 class LadderChecks(Truth):
-    def deadline(self, c, chain, pick):
-        """The earliest or the latest that a copy of this ladder has."""
+    def deadline(self, c, chain, pick, at=FOREVER):
+        """The earliest or the latest that a copy of this ladder has on that chain, of the calls that began before `at`."""
 
         def of(d):
             if "deadline" in d:
                 return d["deadline"]
             parent = self.tx[d["all"][0]]["ins"][0][0]
-            height, shape = (
-                chain.get(parent, FOREVER) if chain else min([b["height"] for b in self.blocks_of[parent]] + [FOREVER]),
-                self.tx[d["rungs"][0]]["shape"],
-            )
+            height, shape = chain.get(parent, FOREVER), self.tx[d["rungs"][0]]["shape"]
             lock = max(shape.get("locktime", 0), height + shape.get("sequence", 0) - 1)  # A count that would run out first starts there.
             return d["blocks"] + (height if height + d["blocks"] > lock else lock)
 
-        return pick(of(d) for d in self.saves[c["rungs"][0]] if d["rungs"])
+        return pick((of(d) for d in self.saves[c["rungs"][0]] if d["rungs"] and d["t0"] < at), default=FOREVER)
+
+    def is_near(self, c, at):
+        """Some block is within two of the deadline that its own chain gives."""
+        return any(b["t0"] < at and b["height"] >= self.deadline(c, self.chain(h), min, at) - 2 for h, b in self.block.items())
 
     def ladders(self):
         seen = {}
@@ -68,7 +69,7 @@ class LadderChecks(Truth):
                     for t, rung in steps:
                         if t < seen[txid]:
                             allowed = allowed + 1 if rung is None else max(allowed, rung)
-                    near = max(b["height"] for b in self.block.values() if b["t0"] < seen[txid]) >= self.deadline(c, None, min) - 2
+                    near = self.is_near(c, seen[txid])
                     self.check(
                         "L1 L3 a ladder pays no more than it must",
                         near or k <= allowed,
