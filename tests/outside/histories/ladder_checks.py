@@ -2,8 +2,21 @@
 # ruff: noqa: B023, E731
 # A check calls its lambda at once, or never.
 
+from dataclasses import dataclass
+
 from nodes import BUILDERS, MEMBERS, NODES
 from truth import FOREVER, Truth
+
+
+@dataclass
+class Ladder:
+    """All the copies of a ladder. `loose` are the ancestors that may be unconfirmed, and `foes` what a rung may have to outbid."""
+
+    call: dict
+    rungs: list
+    homes: set
+    loose: set
+    foes: set
 
 
 class LadderChecks(Truth):
@@ -24,6 +37,31 @@ class LadderChecks(Truth):
         """Some block is within two of the deadline that its own chain gives."""
         return any(b["t0"] < at and b["height"] >= self.deadline(c, self.chain(h), min, at) - 2 for h, b in self.block.items())
 
+    def rung_for(self, ladder, price, more=0):
+        lack = sum(max(0, price * self.tx[a]["vsize"] - self.tx[a]["fee"]) for a in ladder.loose)
+        enough = (k for k, t in enumerate(ladder.rungs) if self.tx[t]["fee"] > max(lack + price * self.tx[t]["vsize"], more))
+        return next(enough, len(ladder.rungs) - 1)
+
+    def allowed(self, ladder, foes, at):
+        """The highest rung that it may have shown: the price of a block, or its rivals', and one rung more for each block since."""
+        c, first = ladder.call, ladder.rungs[0]
+        if self.is_near(c, at):
+            return len(ladder.rungs)
+        began = max([c["t0"]] + [self.sent.get(a, FOREVER) for a in self.ancestors(first)])
+        steps = [(b["t0"], None) for b in self.block.values() if b.get("made", b["t"]) > began and b["prev"] and self.is_unlocked(b["prev"], first)]
+        prices = [(t - 2, price) for n in ladder.homes | set(BUILDERS) for t, price in self.prices[n] if began - 2 < t < at + 2]
+        rung_at = {price: self.rung_for(ladder, price * 1.1) for price in {price for _, price in prices}}
+        steps += [(t, rung_at[price]) for t, price in prices]
+        for f in foes:
+            then = [self.tx[t] for t in foes if self.sent[t] <= self.sent[f]]
+            fees = sum(tx["fee"] for tx in then) + sum(self.tx[t]["size"] for t in ladder.loose | {first})
+            steps.append((self.sent[f] - 1, self.rung_for(ladder, max(tx["fee"] / tx["vsize"] for tx in then), fees) + 1))
+        allowed = 0
+        for t, rung in sorted(steps, key=lambda step: step[0]):
+            if t < at:
+                allowed = allowed + 1 if rung is None else max(allowed, rung)
+        return allowed
+
     def ladders(self):
         seen = {}
         for it in self.rows:
@@ -42,40 +80,17 @@ class LadderChecks(Truth):
             foes = {t for f in foes | set(rungs) for t in self.descendants(f) | {f} if self.sent.get(t, FOREVER) < FOREVER} - set(rungs) - above
             by_hand = any(t in d["txs"] for t in rungs for d in self.saves[t])
 
-            def rung_for(price, more=0):
-                lack = sum(max(0, price * self.tx[a]["vsize"] - self.tx[a]["fee"]) for a in loose)
-                return next((k for k, t in enumerate(rungs) if self.tx[t]["fee"] > max(lack + price * self.tx[t]["vsize"], more)), len(rungs) - 1)
-
-            # What it may pay: the price of a block, or its rivals', and one rung more for each block since.
-            began = max([c["t0"]] + [self.sent.get(a, FOREVER) for a in above])
-            steps = [(b["t0"], None) for b in self.block.values() if b.get("made", b["t"]) > began and b["prev"] and self.is_unlocked(b["prev"], first)]
-            steps += [(t - 2, rung_for(price * 1.1)) for n in homes | set(BUILDERS) for t, price in self.prices[n] if t > began - 2]
-            for f in foes:
-                then = [t for t in foes if self.sent[t] <= self.sent[f]]
-                steps.append(
-                    (
-                        self.sent[f] - 1,
-                        rung_for(
-                            max(self.tx[t]["fee"] / self.tx[t]["vsize"] for t in then),
-                            sum(self.tx[t]["fee"] for t in then) + sum(self.tx[t]["size"] for t in loose | {first}),
+            ladder = Ladder(c, rungs, homes, loose, foes)
+            if not by_hand:
+                for k, txid in enumerate(rungs):
+                    if txid in seen:
+                        allowed = self.allowed(ladder, foes, seen[txid])
+                        self.check(
+                            "L1 L3 a ladder pays no more than it must",
+                            k <= allowed,
+                            first,
+                            lambda: (seen[txid], c["node"], first, "rung", k, "allowed", allowed),
                         )
-                        + 1,
-                    )
-                )
-            steps.sort(key=lambda step: step[0])
-            for k, txid in enumerate(rungs):
-                if txid in seen and not by_hand:
-                    allowed = 0
-                    for t, rung in steps:
-                        if t < seen[txid]:
-                            allowed = allowed + 1 if rung is None else max(allowed, rung)
-                    near = self.is_near(c, seen[txid])
-                    self.check(
-                        "L1 L3 a ladder pays no more than it must",
-                        near or k <= allowed,
-                        first,
-                        lambda: (seen[txid], c["node"], first, "rung", k, "allowed", allowed),
-                    )
             if foes or by_hand or self.rivals(first) & above:
                 continue
             highest = {}
@@ -117,7 +132,7 @@ class LadderChecks(Truth):
                         fit
                         and self.is_owed(c, rungs[-1], b["t0"] - 2, b["t"])
                         and since < b["t0"] - 2
-                        and rung_for(2 * price) < len(rungs) - 1
+                        and self.rung_for(ladder, 2 * price) < len(rungs) - 1
                         and self.is_unlocked(self.block[b["prev"]]["prev"], first)
                     ):
                         if not set(rungs) & set(self.chain(self.block[b["prev"]]["prev"])) or b["height"] == self.deadline(c, self.chain(b["hash"]), max):
