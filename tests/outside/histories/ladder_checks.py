@@ -116,6 +116,7 @@ class LadderChecks(Truth):
                         and b["hash"] in self.chain(it["tip"])
                         and b["t0"] > max(c["t"], self.block[b["prev"]]["t"]) + 1.5
                         and not self.troubles(NODES, b["t0"] - 12, b["t"])
+                        and not self.may_rest(c, self.chain(b["hash"]))
                     ]
                     self.check(
                         "L2 a ladder climbs for each block that passes it over",
@@ -138,7 +139,7 @@ class LadderChecks(Truth):
                         if not set(rungs) & set(self.chain(self.block[b["prev"]]["prev"])) or b["height"] == self.deadline(c, self.chain(b["hash"]), max):
                             self.check(
                                 "L2 G4 a ladder meets its deadline",
-                                set(rungs) & set(self.chain(b["hash"])),
+                                set(rungs) & set(self.chain(b["hash"])) or self.may_rest(c, self.chain(b["hash"])),
                                 first,
                                 lambda: (b["t0"], b["height"], c["node"], first),
                             )

@@ -180,6 +180,10 @@ class PackageChecks(Truth):
                         continue
                     if any(self.rivals(a) & d["maybe"] for d in self.bumps(c, at) for a in lacking):
                         continue  # A remainder waits for its beaten parent.
+                    rests = txid in c["rungs"] and self.may_rest(c, chain)
+                    shown = (looks[homes[0]]["statuses"].get(c["rungs"][0], {}).get("result") or {}).get("txids", []) if rests else []
+                    if set(shown) & set(c["rungs"]) and txid not in shown:
+                        continue  # While its goal is confirmed it owes the rung that it shows, and no other.
                     is_behind = kind != "end" and self.is_behind_a_ladder(c, looks[homes[0]], tip)
                     for node in (homes + BUILDERS) * (not is_behind):
                         held = txid in pools[node] or txid in c["rungs"] and pools[node] & set(c["rungs"])
@@ -201,7 +205,7 @@ class PackageChecks(Truth):
                             c["all"][-1],
                             lambda: (at, kind, "lacks:", node, txid, "of", c["node"], c["method"], c["t"], looks[homes[0]]["statuses"].get(c["all"][0])),
                         )
-                    if c["rungs"] and txid in c["rungs"] and self.block[tip]["height"] >= self.deadline(c, chain, max) - 2:
+                    if txid in c["rungs"] and not rests and self.block[tip]["height"] >= self.deadline(c, chain, max) - 2:
                         for node in homes + BUILDERS:
                             held = pools[node] & set(c["rungs"][c["rungs"].index(txid) :])
                             self.check(

@@ -194,6 +194,27 @@ class Truth:
         calls = [d for a in above for r in self.rivals(a) for d in self.saves[r] if d["node"] == ("gw" if node in MEMBERS else node) and d["t0"] < at]
         return status["state"] == "waiting" and status.get("refusal", {}).get("reason") == "bad-txns-inputs-missingorspent" and bool(calls)
 
+    def anchored(self, c):
+        """The call's parents that its rungs spend, if they take only anchors from them."""
+        taken = [(t, vout) for t, vout in self.coins(c["rungs"]) if t in c["txs"]]
+        shapes = {t: self.tx[t]["shape"] for t, _ in taken}
+        return set(shapes) if all(shapes[t].get("anchor") and vout == shapes[t].get("outputs", 1) for t, vout in taken) else set()
+
+    def may_rest(self, c, chain):
+        """Its goal may be its parents, and they are on this chain."""
+        goal = self.anchored(c)
+        return bool(goal) and all(t in chain for t in goal) and not any(d.get("rung_is_goal") for d in self.surely_repeated(c) + [c])
+
+    def sure_goal(self, first):
+        """The parents, if they are surely the goal of every copy of the ladder with this first rung."""
+
+        def came_unconfirmed(c):
+            return any(all(b["t0"] > c["end"] for b in self.blocks_of[t]) for t in self.anchored(c))
+
+        copies = [c for c in self.saves[first] if c["rungs"]]
+        is_sure = all(not c.get("rung_is_goal") and any(map(came_unconfirmed, self.surely_repeated(c) + [c])) for c in copies)
+        return set().union(*map(self.anchored, copies)) if is_sure else set()
+
     def is_behind_a_ladder(self, c, look, tip):
         """It is refused for a pooled rung of another ladder of its node, and its own deadline is not near."""
         if not c["rungs"] or self.block[tip]["height"] >= self.deadline(c, self.chain(tip), max) - 2:
