@@ -2,6 +2,7 @@
 # ruff: noqa: B023, E731
 # A check calls its lambda at once, or never.
 
+from collections import defaultdict
 from dataclasses import dataclass
 
 from nodes import BUILDERS, MEMBERS, NODES
@@ -17,6 +18,8 @@ class Ladder:
     homes: set
     loose: set
     foes: set
+    goal: set  # The parents, if they surely are its goal.
+    rests_from: float = FOREVER
 
 
 class LadderChecks(Truth):
@@ -39,12 +42,13 @@ class LadderChecks(Truth):
 
     def rung_for(self, ladder, price, more=0):
         lack = sum(max(0, price * self.tx[a]["vsize"] - self.tx[a]["fee"]) for a in ladder.loose)
-        enough = (k for k, t in enumerate(ladder.rungs) if self.tx[t]["fee"] > max(lack + price * self.tx[t]["vsize"], more))
+        own = 0 if ladder.goal and not lack else price  # A goal that pays enough needs no help.
+        enough = (k for k, t in enumerate(ladder.rungs) if self.tx[t]["fee"] > max(lack + own * self.tx[t]["vsize"], more))
         return next(enough, len(ladder.rungs) - 1)
 
     def allowed(self, ladder, foes, at):
         """The highest rung that it may have shown: the price of a block, or its rivals', and one rung more for each block since."""
-        c, first = ladder.call, ladder.rungs[0]
+        c, first, at = ladder.call, ladder.rungs[0], min(at, ladder.rests_from)
         if self.is_near(c, at):
             return len(ladder.rungs)
         began = max([c["t0"]] + [self.sent.get(a, FOREVER) for a in self.ancestors(first)])
@@ -62,7 +66,33 @@ class LadderChecks(Truth):
                 allowed = allowed + 1 if rung is None else max(allowed, rung)
         return allowed
 
+    def rest_begins(self, ladder):
+        """When each of its nodes had shown a tip with its goal, that no branch without it ever matched."""
+        if not ladder.goal:
+            return FOREVER
+        good = {h for h in self.block if all(t in self.chain(h) for t in ladder.goal)}
+        other = max(b["height"] for h, b in self.block.items() if h not in good)
+        times = []
+        for node in ladder.homes:
+            looks = [it for it in self.looks[node] if it["tip"]]
+            lost = max([f["end"] for f in self.troubles([node], 0, FOREVER) if f["kind"].startswith(("old", "empty", "restore"))] + [0])
+            times.append(next((it["t"] for it in looks if it["t0"] > lost and self.block[it["tip"]]["height"] > other), FOREVER))
+        return max(times + [d["end"] for d in self.saves[ladder.rungs[0]] if not self.surely_repeated(d)])
+
+    def rests(self, ladder, seen):
+        """Once the statuses have had their 5 s, no higher rung appears."""
+        said = [(it, status) for t in ladder.rungs for it, status in self.said[t] if it["t0"] > ladder.rests_from + 5]
+        firsts = [min((pair for pair in said if pair[0]["node"] == node), key=lambda pair: pair[0]["t"], default=None) for node in ladder.homes]
+        if all(firsts):
+            since = max(it["t"] for it, _ in firsts)
+            known = {t for it, status in said if it["t"] <= since for t in status["txids"]} | {t for t in ladder.rungs if seen.get(t, FOREVER) <= since}
+            was = max((k for k, t in enumerate(ladder.rungs) if t in known), default=0)
+            higher = [t for t in ladder.rungs[was + 1 :] if t in seen or any(t in status["txids"] for _, status in said)]
+            self.check("L6 nothing raises a ladder whose goal is confirmed", not higher, ladder.rungs[0], lambda: (since, ladder.rungs[0], was, higher))
+
     def ladders(self):
+        self.looks = defaultdict(list)
+        [self.looks[it["node"]].append(it) for it in self.of["look"]]
         seen = {}
         for it in self.rows:
             txids = (it["pool"] or []) if it["k"] == "look" else it["txs"] if it["k"] == "block" else it["e"].get("txids", []) if it["k"] == "event" else []
@@ -80,8 +110,10 @@ class LadderChecks(Truth):
             foes = {t for f in foes | set(rungs) for t in self.descendants(f) | {f} if self.sent.get(t, FOREVER) < FOREVER} - set(rungs) - above
             by_hand = any(t in d["txs"] for t in rungs for d in self.saves[t])
 
-            ladder = Ladder(c, rungs, homes, loose, foes)
+            ladder = Ladder(c, rungs, homes, loose, foes, self.sure_goal(first))
+            ladder.rests_from = self.rest_begins(ladder)
             if not by_hand:
+                self.rests(ladder, seen)
                 for k, txid in enumerate(rungs):
                     if txid in seen:
                         allowed = self.allowed(ladder, foes, seen[txid])
