@@ -66,6 +66,13 @@ class LadderChecks(Truth):
                 allowed = allowed + 1 if rung is None else max(allowed, rung)
         return allowed
 
+    def side_foes(self, ladder):
+        """What replaces a side member, if the top rung can outbid it. A side member's own feerate counts for nothing."""
+        sides = {t for d in self.saves[ladder.rungs[0]] if d["rungs"] for t in d["txs"]} - self.ancestors(ladder.rungs[-1])
+        budget = sum(self.tx[t]["fee"] for t in sides | ladder.loose | {ladder.rungs[-1]})
+        rivals = {r for t in sides for r in self.rivals(t) if self.tx[r]["fee"] < budget}
+        return {t for r in rivals for t in self.descendants(r) | {r} if self.sent.get(t, FOREVER) < FOREVER} - set(ladder.rungs)
+
     def rest_begins(self, ladder):
         """When each of its nodes had shown a tip with its goal, that no branch without it ever matched."""
         if not ladder.goal:
@@ -116,7 +123,7 @@ class LadderChecks(Truth):
                 self.rests(ladder, seen)
                 for k, txid in enumerate(rungs):
                     if txid in seen:
-                        allowed = self.allowed(ladder, foes, seen[txid])
+                        allowed = self.allowed(ladder, foes | self.side_foes(ladder), seen[txid])
                         self.check(
                             "L1 L3 a ladder pays no more than it must",
                             k <= allowed,
