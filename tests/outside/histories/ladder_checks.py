@@ -97,6 +97,16 @@ class LadderChecks(Truth):
             higher = [t for t in ladder.rungs[was + 1 :] if t in seen or any(t in status["txids"] for _, status in said)]
             self.check("L6 nothing raises a ladder whose goal is confirmed", not higher, ladder.rungs[0], lambda: (since, ladder.rungs[0], was, higher))
 
+    def share_rivals(self, ladders, seen):
+        """Of a node's ladders with the same rivals of their parents, one pays for each. Only a fault can use up the others' 3 s of waiting."""
+        foes, paid = ladders[0].foes, []
+        for ladder in ladders:
+            times = [seen[t] for k, t in enumerate(ladder.rungs) if t in seen and k > self.allowed(ladder, self.side_foes(ladder), seen[t])]
+            paid += [(min(times), ladder.rungs[0])] if times else []
+        sent, extra = min(self.sent[f] for f in foes), sorted(paid)[len(foes) :]
+        extra = [(t, first) for t, first in extra if t < sent + 3 or not self.troubles([*ladders[0].homes, *BUILDERS], sent - 12, t)]
+        self.check("L7 one rival pays for one climb", not extra, foes and min(foes), lambda: (ladders[0].call["node"], sent, foes, sorted(paid)))
+
     def ladders(self):
         self.looks = defaultdict(list)
         [self.looks[it["node"]].append(it) for it in self.of["look"]]
@@ -104,7 +114,7 @@ class LadderChecks(Truth):
         for it in self.rows:
             txids = (it["pool"] or []) if it["k"] == "look" else it["txs"] if it["k"] == "block" else it["e"].get("txids", []) if it["k"] == "event" else []
             [seen.setdefault(t, it["t"]) for t in txids]
-        ladders = {}
+        ladders, sharing = {}, defaultdict(list)
         [ladders.setdefault(c["rungs"][0], c) for c in self.of["call"] if c["rungs"] and c["is"] != "no"]
         last = self.of["audit"][-1]["tip"] if self.of["audit"] else None
         for first, c in ladders.items():
@@ -121,6 +131,8 @@ class LadderChecks(Truth):
             ladder.rests_from = self.rest_begins(ladder)
             if not by_hand:
                 self.rests(ladder, seen)
+                if foes and len({d["node"] for d in self.saves[first]}) == 1 and all(self.rivals(f) & above for f in foes):
+                    sharing[c["node"], frozenset(foes)].append(ladder)
                 for k, txid in enumerate(rungs):
                     if txid in seen:
                         allowed = self.allowed(ladder, foes | self.side_foes(ladder), seen[txid])
@@ -182,3 +194,4 @@ class LadderChecks(Truth):
                                 first,
                                 lambda: (b["t0"], b["height"], c["node"], first),
                             )
+        [self.share_rivals(group, seen) for group in sharing.values() if len(group) > 1]
