@@ -180,6 +180,8 @@ class PackageChecks(Truth):
                         continue
                     if any(self.rivals(a) & d["maybe"] for d in self.bumps(c, at) for a in lacking):
                         continue  # A remainder waits for its beaten parent.
+                    if any(self.may_be_beaten(c["node"], a, at) for a in lacking if a not in c["maybe"]):
+                        continue  # So does a child that was saved apart.
                     rests = txid in c["rungs"] and self.may_rest(c, chain)
                     shown = (looks[homes[0]]["statuses"].get(c["rungs"][0], {}).get("result") or {}).get("txids", []) if rests else []
                     if set(shown) & set(c["rungs"]) and txid not in shown:

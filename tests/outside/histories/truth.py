@@ -194,6 +194,10 @@ class Truth:
         calls = [d for a in above for r in self.rivals(a) for d in self.saves[r] if d["node"] == ("gw" if node in MEMBERS else node) and d["t0"] < at]
         return status["state"] == "waiting" and status.get("refusal", {}).get("reason") == "bad-txns-inputs-missingorspent" and bool(calls)
 
+    def may_be_beaten(self, node, txid, at):
+        """A later call at that node may have superseded a record with it, and double-spends it."""
+        return any(self.rivals(txid) & d["maybe"] for c in self.saves[txid] if c["node"] == node for d in self.bumps(c, at))
+
     def anchored(self, c):
         """The call's parents that its rungs spend, if they take only anchors from them."""
         taken = [(t, vout) for t, vout in self.coins(c["rungs"]) if t in c["txs"]]
