@@ -186,7 +186,7 @@ class PackageChecks(Truth):
                     shown = (looks[homes[0]]["statuses"].get(c["rungs"][0], {}).get("result") or {}).get("txids", []) if rests else []
                     if set(shown) & set(c["rungs"]) and txid not in shown:
                         continue  # While its goal is confirmed it owes the rung that it shows, and no other.
-                    is_behind = kind != "end" and self.is_behind_a_ladder(c, looks[homes[0]], tip)
+                    is_behind = kind != "end" and self.is_behind_a_ladder(c, looks[homes[0]], tip, pools)
                     for node in (homes + BUILDERS) * (not is_behind):
                         held = txid in pools[node] or txid in c["rungs"] and pools[node] & set(c["rungs"])
                         name = (

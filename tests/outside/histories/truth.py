@@ -219,10 +219,12 @@ class Truth:
         is_sure = all(not c.get("rung_is_goal") and any(map(came_unconfirmed, self.surely_repeated(c) + [c])) for c in copies)
         return set().union(*map(self.anchored, copies)) if is_sure else set()
 
-    def is_behind_a_ladder(self, c, look, tip):
-        """It is refused for a pooled rung of another ladder of its node, and its own deadline is not near."""
+    def is_behind_a_ladder(self, c, look, tip, pools):
+        """Its node or a builder refuses it for a pooled rung of another ladder of its node, and its own deadline is not near."""
         if not c["rungs"] or self.block[tip]["height"] >= self.deadline(c, self.chain(tip), max) - 2:
             return False
-        refusal = (look["statuses"].get(c["rungs"][0], {}).get("result") or {}).get("refusal") or {}
-        others = set(refusal.get("conflicts", [])) & set(look["pool"]) - set(c["rungs"])
+        status = look["statuses"].get(c["rungs"][0], {}).get("result") or {}
+        refusals = {self.o["ids"][it["builder"]]: it["refusal"] for it in status.get("builders", {}).get("refusing", [])}
+        refusals[look["node"]] = status.get("refusal") or {}
+        others = {t for node, it in refusals.items() for t in it.get("conflicts", []) if t in pools[node]} - set(c["rungs"])
         return any(d["node"] == c["node"] and t in d["rungs"] and not self.has_ended(d, t, look["t0"]) for t in others for d in self.saves[t])
