@@ -59,6 +59,8 @@ class LadderChecks(Truth):
         for f in foes:
             then = [self.tx[t] for t in foes if self.sent[t] <= self.sent[f]]
             fees = sum(tx["fee"] for tx in then) + sum(self.tx[t]["size"] for t in ladder.loose | {first})
+            if not ladder.foes >= {tx["id"] for tx in then}:  # For a side member it must also replace its own rung, if that is the cheaper.
+                fees += max([fee for t in ladder.rungs if (fee := self.tx[t]["fee"]) < sum(tx["fee"] for tx in then)] + [0])
             steps.append((self.sent[f] - 1, self.rung_for(ladder, max(tx["fee"] / tx["vsize"] for tx in then), fees) + 1))
         allowed = 0
         for t, rung in sorted(steps, key=lambda step: step[0]):
