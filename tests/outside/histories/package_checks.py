@@ -188,6 +188,8 @@ class PackageChecks(Truth):
                         continue  # While its goal is confirmed it owes the rung that it shows, and no other.
                     is_behind = kind != "end" and self.is_behind_a_ladder(c, looks[homes[0]], tip, pools)
                     for node in (homes + BUILDERS) * (not is_behind):
+                        if kind != "end" and node not in homes and self.asks_too_much_alone(node, c, txid, looks[homes[0]]):
+                            continue
                         held = txid in pools[node] or txid in c["rungs"] and pools[node] & set(c["rungs"])
                         name = (
                             "S2 B4 all that is owed confirms in the end"

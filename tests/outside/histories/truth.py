@@ -219,6 +219,14 @@ class Truth:
         is_sure = all(not c.get("rung_is_goal") and any(map(came_unconfirmed, self.surely_repeated(c) + [c])) for c in copies)
         return set().union(*map(self.anchored, copies)) if is_sure else set()
 
+    def asks_too_much_alone(self, builder, c, txid, look):
+        """Only this builder refuses the ladder, and `txid` is a rung beyond halfway to the top."""
+        status = txid in c["rungs"] and look["statuses"].get(c["rungs"][0], {}).get("result")
+        if not status or [self.o["ids"][it["builder"]] for it in status["builders"]["refusing"]] != [builder]:
+            return False
+        shown = next((k for k, t in enumerate(c["rungs"]) if t in status["txids"]), FOREVER)
+        return c["rungs"].index(txid) > (shown + len(c["rungs"])) // 2
+
     def is_behind_a_ladder(self, c, look, tip, pools):
         """Its node or a builder refuses it for a pooled rung of another ladder of its node, and its own deadline is not near."""
         if not c["rungs"] or self.block[tip]["height"] >= self.deadline(c, self.chain(tip), max) - 2:
