@@ -32,6 +32,8 @@ class LadderChecks(Truth):
             parent = self.tx[d["all"][0]]["ins"][0][0]
             height, shape = chain.get(parent, FOREVER), self.tx[d["rungs"][0]]["shape"]
             lock = max(shape.get("locktime", 0), height + shape.get("sequence", 0) - 1)  # A count that would run out first starts there.
+            if pick is max and self.sent.get(parent, FOREVER) < d["end"]:
+                return d["blocks"] + max(height, lock)  # So does one for which no parent may have been missing.
             return d["blocks"] + (height if height + d["blocks"] > lock else lock)
 
         return pick((of(d) for d in self.saves[c["rungs"][0]] if d["rungs"] and d["t0"] < at), default=FOREVER)
