@@ -54,7 +54,9 @@ class LadderChecks(Truth):
         if self.is_near(c, at):
             return len(ladder.rungs)
         began = max([c["t0"]] + [self.sent.get(a, FOREVER) for a in self.ancestors(first)])
-        steps = [(b["t0"], None) for b in self.block.values() if b.get("made", b["t"]) > began and b["prev"] and self.is_unlocked(b["prev"], first)]
+        # A builder may take seconds to make the block that it was asked for, and a rival may come meanwhile.
+        blocks = [(b["t0"], b.get("made", b["t"])) for b in self.block.values() if b["prev"] and self.is_unlocked(b["prev"], first)]
+        steps = [(min(made, at - 1e-5), None) for asked, made in blocks if asked < at and made > began]
         prices = [(t - 2, price) for n in ladder.homes | set(BUILDERS) for t, price in self.prices[n] if began - 2 < t < at + 2]
         rung_at = {price: self.rung_for(ladder, price * 1.1) for price in {price for _, price in prices}}
         steps += [(t, rung_at[price]) for t, price in prices]
