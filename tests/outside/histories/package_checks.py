@@ -233,12 +233,16 @@ class PackageChecks(Truth):
                         self.check(
                             "S5 nothing ended is offered after a restart", not all(why), txid, lambda: (at, txid, why, [n for n in pools if txid in pools[n]])
                         )
+            # The builders' pools were read first, so they may lack a rung that a ladder has climbed to since.
+            climbs = [it["e"] for it in self.of["event"] if it["e"]["event"] == "climbed" and at < it["t"] < audit["t"]]
             for node, it in looks.items():
                 for txid, reply in it["statuses"].items():
                     status, say = reply.get("result"), lambda: (at, kind, node, txid, "held by", truth, reply)
                     truth = None
                     self.check("P2 a healed node answers", status or reply.get("error", {}).get("code") == -5, node, say)
                     if status and status["state"] in ("pooled", "waiting", "confirmed") and node not in RIVALS:
+                        if any(e["txids"] == status["txids"] for e in climbs):
+                            continue
                         truth = [b for b in BUILDERS if all(t in chain or t in pools[b] for t in status["txids"])]
                         refusing = [self.o["ids"][r["builder"]] for r in status["builders"]["refusing"]]
                         if status["builders"]["asked"] or not self.waits_for_a_beaten_parent(node, status, chain, at):
