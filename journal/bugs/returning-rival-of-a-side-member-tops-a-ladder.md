@@ -9,11 +9,13 @@
 
 ## Known issue
 
-If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back takes the ladder to its top within seconds. Submit such a transaction in a call of its own.
+If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back raises the ladder until its rung pays as much as that rival, which can be a climb too many. Submit such a transaction in a call of its own.
 
 ## How it showed
 
 A ladder's call has a commitment and a claim of 9,000 sat on one of its outputs. The partner saves a claim of 12,000 on the same output at another node. In 0.7 s the ladder goes through every rung from 10,000 to 160,000 sat, and the partner's claim is still pooled. A full relay takes 1.7 s and a group 1.1 s. If nobody has saved the rival, the ladder stops at 10,000. f7429a71 does the same.
+
+[The ladder now stops](cheap-rival-of-a-side-member-tops-a-ladder.md) once its rung pays as much as the rival. So this case ends at 20,000 sat, where it asks for 10,000.
 
 ## Cause
 

@@ -53,16 +53,28 @@ impl Pool {
         Advice { indirect, parents, bump_sat: None }
     }
 
+    /// Whether a pooled transaction pays as much as these together.
+    ///
+    /// A ladder's rung that does must not outbid them for another member of its package. Its fee does not protect that
+    /// member, so the same rival could come back at no cost, and raise the ladder each time.
+    pub fn outweighs(&self, txid: &Txid, others: &[Txid]) -> bool {
+        let fee_sat = |txid| Some(self.entry(self.key_of(txid)?)?.fee_sat);
+        fee_sat(txid).is_some_and(|own| own >= others.iter().filter_map(fee_sat).sum())
+    }
+
     /// What the last childless member of a refused package must add to its fee. It would then be another
     /// transaction, so if it is pooled it must also replace itself.
     pub(super) fn quote_last_child(
         &mut self,
-        package: &Package,
+        (package, conflicts): (&Package, &[Txid]),
         chain: &dyn ChainView,
         outlook: Outlook,
         budget_ops: u64,
     ) -> Option<u64> {
         let bumped = package.last_childless();
+        if !conflicts.is_empty() && self.outweighs(&package.txs[bumped?].txid(), conflicts) {
+            return None;
+        }
         let resolver = Resolver { bumped, ..self.resolver(chain, outlook) };
         let resolved = resolver.resolve(package, false).ok()?;
         let payer = resolved.payer(bumped?)?;

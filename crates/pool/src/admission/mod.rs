@@ -266,7 +266,8 @@ impl Pool {
         let chosen = self.choose((&resolved, &mut proposals), outlook, payer, options);
         let chosen = chosen.map_err(|mut refusal| {
             if only_child.is_none() && options.wants_advice() {
-                refusal.advice.bump_sat = self.quote_last_child(package, chain, outlook, quote_ops);
+                refusal.advice.bump_sat =
+                    self.quote_last_child((package, &refusal.conflicts), chain, outlook, quote_ops);
             }
             refusal
         })?;

@@ -7,7 +7,8 @@ use super::awaited::Awaited;
 use super::climb::Climb;
 use super::outcome::Choice;
 use super::prospects::{Contender, Prospects};
-use super::rule::{Decision, Prospect, Reason, decide};
+use super::rule::{Decision, GoalState, Prospect, Reason, decide};
+use crate::chain_status::RungOutlook;
 use crate::context::Context;
 
 /// Brings `climb` up to date with the blocks, the deadline and the pool, and picks the rung to show.
@@ -16,7 +17,11 @@ pub(crate) fn review(ladder: &Contender<'_>, climb: &mut Climb, cx: &mut Context
     let (goal, awaits_blocks) = climb.goal_state(awaited.as_ref(), cx);
     let (counted, evidence) = climb.evidence(ladder.record, cx);
     let mut prospects = Prospects::new(ladder, awaited.as_ref(), climb.steady_rung(cx));
-    let decision = decide(climb.ladder(), goal, &evidence, |rung| prospects.of(rung, cx));
+    let mut standing = climb.ladder();
+    if goal == GoalState::Confirmed {
+        standing.shown = rung_to_rest_on(standing.shown, ladder);
+    }
+    let decision = decide(standing, goal, &evidence, |rung| prospects.of(rung, cx));
     climb.accept(&decision, (counted, &evidence), cx);
 
     let (alarm, mut blockers) = wakers(&decision, ladder, &mut prospects, cx);
@@ -25,6 +30,15 @@ pub(crate) fn review(ladder: &Contender<'_>, climb: &mut Climb, cx: &mut Context
     let entry = prospects.tried.remove(&rung).and_then(|tried| tried.entry);
     let (replaced, left_out) = entry.map(|it| (it.replaced, it.left_out)).unwrap_or_default();
     Choice { rung, is_acceptable, reason, alarm, blockers, replaced, left_out }
+}
+
+/// The rung that it shows, unless the chain has closed that. Then the one that has confirmed, or the next below that can.
+fn rung_to_rest_on(shown: usize, Contender { record, outlook, .. }: &Contender<'_>) -> usize {
+    let has_confirmed = |rung: usize| {
+        let RungOutlook { unconfirmed, withheld, .. } = &outlook.rungs[rung];
+        !unconfirmed.iter().chain(withheld).any(|tx| *tx == record.rungs()[rung].child)
+    };
+    outlook.choices().filter(|rung| *rung <= shown || has_confirmed(*rung)).last().unwrap_or(shown)
 }
 
 /// The changes of the price and of the pool after which the decision could be another.

@@ -100,7 +100,8 @@ impl<'a> Prospects<'a> {
         if own.len() < whole.len() {
             match self.enter(rung, &own, goal, cx) {
                 Ok(entry) => {
-                    let leaves_rival = self.is_for_a_rival(&refusal, cx);
+                    let leaves_rival = self.is_for_a_rival(&refusal, cx)
+                        && !cx.pool.outweighs(&child, &refusal.conflicts);
                     return self.accepted(rung, (&own, goal), entry, leaves_rival, cx);
                 }
                 Err(own_refusal) => refusal = own_refusal,
