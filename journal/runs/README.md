@@ -33,6 +33,7 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [The gateway](gateway.md) | Wrong clocks, five nodes, large records, reorganizations and old backups, all at once |
 | [Hearsay](hearsay.md) | Packages that their bumps had not seen, before and after |
 | [Ladders](ladders.md) | Ten million steps of the model, and what they found |
+| [Random histories](histories.md) | The five rules for ladders on real processes, under load and faults |
 | [Fuzzing](fuzzing.md) | What it found, and the dearest message of each kind |
 | [The redesigns](redesigns.md) | Attempts to break the group, heartbeats, remainders, salvage, the Electrum server and the wire |
 | [Breaking them again](breaking.md) | Half an hour against each redesign, and the closing fuzzing and attacks |
