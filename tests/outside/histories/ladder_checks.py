@@ -58,6 +58,7 @@ class LadderChecks(Truth):
         blocks = [(b["t0"], b.get("made", b["t"])) for b in self.block.values() if b["prev"] and self.is_unlocked(b["prev"], first)]
         steps = [(min(made, at - 1e-5), None) for asked, made in blocks if asked < at and made > began]
         prices = [(t - 2, price) for n in ladder.homes | set(BUILDERS) for t, price in self.prices[n] if began - 2 < t < at + 2]
+        prices += [(t, price) for t, price in self.pool_prices if began - 2 < t < at]  # The price can rise and fall between two readings.
         rung_at = {price: self.rung_for(ladder, price * 1.1) for price in {price for _, price in prices}}
         steps += [(t, rung_at[price]) for t, price in prices]
         for f in foes:
@@ -113,9 +114,19 @@ class LadderChecks(Truth):
         extra = [(t, first) for t, first in extra if t < sent + 3 or not self.troubles([*ladders[0].homes, *BUILDERS], sent - 12, t)]
         self.check("L7 one rival pays for one climb", not extra, foes and min(foes), lambda: (ladders[0].call["node"], sent, foes, sorted(paid)))
 
+    def least_price(self, pool):
+        """The next block of a builder with this pool costs at least this, by its transactions that have no pooled parent."""
+        alone = [self.tx[t] for t in pool if not any(parent in pool for parent, _ in self.tx[t]["ins"])]
+        room = self.o["block"] - 500
+        for tx in sorted(alone, key=lambda tx: -tx["fee"] / tx["vsize"]):
+            if (room := room - tx["vsize"]) < 0:
+                return tx["fee"] / tx["vsize"]
+        return 0
+
     def ladders(self):
         self.looks = defaultdict(list)
         [self.looks[it["node"]].append(it) for it in self.of["look"]]
+        self.pool_prices = [(it["t0"], self.least_price(set(it["pool"]))) for n in BUILDERS for it in self.looks[n] if it["pool"]]
         seen = {}
         for it in self.rows:
             txids = (it["pool"] or []) if it["k"] == "look" else it["txs"] if it["k"] == "block" else it["e"].get("txids", []) if it["k"] == "event" else []
