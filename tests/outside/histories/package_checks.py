@@ -33,6 +33,7 @@ class PackageChecks(Truth):
                     parents
                     and all(self.tx[a]["fee"] >= self.tx[a]["vsize"] for a in above)
                     and not any(self.sent.get(r, FOREVER) < c["t"] for t in above | set(c["all"]) for r in self.rivals(t))
+                    and not any(self.sent.get(r, FOREVER) < c["t"] for t in above for r in self.siblings(t) - above)
                     and all(
                         any(
                             d["node"] == c["node"] and p in d["txs"] and "arm" not in d["method"] and self.is_owed(d, p, c["t0"], c["t"]) for d in self.saves[p]

@@ -219,6 +219,11 @@ class Truth:
         is_sure = all(not c.get("rung_is_goal") and any(map(came_unconfirmed, self.surely_repeated(c) + [c])) for c in copies)
         return set().union(*map(self.anchored, copies)) if is_sure else set()
 
+    def siblings(self, txid):
+        """The other children of its version 3 parents, which the pool treats as its conflicts."""
+        parents = {t for t, _ in self.tx[txid]["ins"] if t != GENESIS and self.tx[t]["shape"].get("version") == 3}
+        return {k for t in parents for k in self.children[t]} - {txid}
+
     def asks_too_much_alone(self, builder, c, txid, look):
         """Only this builder refuses the ladder, and `txid` is a rung beyond halfway to the top."""
         status = txid in c["rungs"] and look["statuses"].get(c["rungs"][0], {}).get("result")
