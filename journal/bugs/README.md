@@ -8,12 +8,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-705 of 729 are fixed, and 13 are physical limits.
+707 of 731 are fixed, and 13 are physical limits.
 
 ## Open
 
 - After a lost disk, an old ladder that is sent again before the restore can end its own bump. Restore first, or send the bump again too. ([Details](repeat-after-a-loss-ends-a-restored-bump.md))
-- If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back takes the ladder to its top within seconds. Submit such a transaction in a call of its own. ([Details](returning-rival-of-a-side-member-tops-a-ladder.md))
+- If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back raises the ladder until its rung pays as much as that rival, which can be a climb too many. Submit such a transaction in a call of its own. ([Details](returning-rival-of-a-side-member-tops-a-ladder.md))
 - If a wallet abandons a parent and double-spends it with a rival that adds a coin, a child that was saved apart can go on waiting after that rival has gone. Submit the parent again. ([Details](rival-makes-an-abandoned-parent-beaten.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -202,6 +202,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [bump-through-another-gateway-misses-the-arming](bump-through-another-gateway-misses-the-arming.md) | 1 | broken promise | fixed |
 | [bump-with-the-parent-fires-an-armed-ladder](bump-with-the-parent-fires-an-armed-ladder.md) | 1 | broken promise | fixed |
 | [cheap-ladder-makes-ladders-fight](cheap-ladder-makes-ladders-fight.md) | 1 | broken promise | fixed |
+| [cheap-rival-of-a-side-member-tops-a-ladder](cheap-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [cheap-side-member-sends-a-ladder-to-the-top](cheap-side-member-sends-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
 | [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | fixed |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | fixed |
@@ -490,6 +491,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeat-hides-a-remainder-from-its-abandonment](repeat-hides-a-remainder-from-its-abandonment.md) | 2 | broken promise | fixed |
 | [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
 | [reserve-saves-no-fee-bump](reserve-saves-no-fee-bump.md) | 2 | broken promise | fixed |
+| [resting-ladder-shows-a-dead-rung](resting-ladder-shows-a-dead-rung.md) | 2 | broken promise | fixed |
 | [restore-completes-no-group](restore-completes-no-group.md) | 2 | broken promise | fixed |
 | [restore-stops-an-older-member](restore-stops-an-older-member.md) | 2 | broken promise | fixed |
 | [returning-follower-deposes-a-distant-leader](returning-follower-deposes-a-distant-leader.md) | 2 | broken promise | fixed |

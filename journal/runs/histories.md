@@ -28,12 +28,14 @@ The workload gained `rung_is_goal` on 40% of ladders and, if it is wide, side me
 | 920008 | A rung that outbids a side member's rival must replace the pooled rung too. |
 | 910012 | If no parent was missing, the count starts at the end of a lock. The deadline was 21, and not 20. |
 | 920012 | Two blocks were made 3 and 4 s after they were asked for, and so came after a rival, and not before it. |
+| 940007 | A ladder climbed in the middle of an audit, after the builders' pools had been read. |
+| 940001, and earlier runs | The price rose and fell between two readings. The builders' pools show it. |
+| 910018 | A version 3 sibling is a rival too. |
 
-Four false alarms of earlier runs were not taught. Their records are gone, and an excuse written from a one-line description could be too wide:
+Three false alarms of earlier runs were not taught. Their records are gone, and an excuse written from a one-line description could be too wide:
 
 - A full relay accepts by the going price, and need not pool. The checker knows that only by the status of a call's first member.
 - A call in doubt can end another call in doubt.
-- The price can rise and fall between two readings.
 - Upper rungs can lose their coin, and a rung that is sent by hand has its own status.
 
 ## What it found
@@ -49,4 +51,64 @@ Four false alarms of earlier runs were not taught. Their records are gone, and a
 
 They used debug builds, six or seven at once on four cores of a busy machine, with their data in memory. So they say nothing of speed or of power cuts. "Cut" marks the options for deadlines that the script's help gives. A seed fixes a run's choices, but not its timing.
 
+There were 46 runs, with 74,347 calls and 1,414 faults. None lost a record, had an unsound pool or missed a spend. "Fixed" is 3b9501f5 with the two fixes above. A run that passed was judged by the checker of that moment, and every later change only excuses more.
+
+| Seed | Workload | Program | Calls | Faults | Blocks | Result |
+|---|---|---|--:|--:|--:|---|
+| 910001 | Narrow | e44976c6 | 1,892 | 39 | 53 | Passed |
+| 910002 | Narrow, cut | e44976c6 | 1,026 | 25 | 78 | Passed |
+| 910003 | Narrow | e44976c6 | 1,933 | 36 | 68 | Passed |
+| 910004 | Narrow | e44976c6 | 1,848 | 33 | 65 | Passed |
+| 910005 | Narrow | e44976c6 | 1,830 | 24 | 67 | Passed |
+| 910006 | Narrow | e44976c6 | 1,822 | 37 | 63 | Passed |
+| 910007 | Narrow, cut | e44976c6 | 996 | 29 | 70 | Passed |
+| 910008 | Narrow | e44976c6 | 1,699 | 40 | 56 | Passed |
+| 910009 | Narrow | e44976c6 | 1,944 | 34 | 58 | Passed |
+| 910010 | Narrow | e44976c6 | 1,741 | 32 | 70 | Passed |
+| 910011 | Narrow | e44976c6 | 1,764 | 30 | 59 | Passed |
+| 910012 | Narrow, cut | e44976c6 | 1,031 | 34 | 73 | A false alarm |
+| 910013 | Narrow | e44976c6 | 1,741 | 32 | 48 | Passed |
+| 910014 | Narrow | e44976c6 | 1,564 | 33 | 53 | Passed |
+| 910015 | Narrow | e44976c6 | 1,724 | 37 | 56 | Passed |
+| 910016 | Narrow | e44976c6 | 1,813 | 26 | 61 | Passed |
+| 910017 | Narrow, cut | e44976c6 | 951 | 25 | 69 | Passed |
+| 910018 | Narrow | Fixed | 1,810 | 29 | 59 | A false alarm |
+| 910019 | Narrow | Fixed | 1,849 | 31 | 55 | Passed |
+| 910020 | Narrow | Fixed | 1,818 | 27 | 54 | Left open, 3 |
+| 920001 | Wide | e44976c6 | 1,938 | 32 | 61 | Passed |
+| 920002 | Wide, cut | e44976c6 | 1,246 | 23 | 74 | Passed |
+| 920003 | Wide | e44976c6 | 1,969 | 23 | 62 | Passed |
+| 920004 | Wide | e44976c6 | 1,921 | 45 | 59 | Passed |
+| 920005 | Wide | e44976c6 | 2,012 | 24 | 61 | Both bugs |
+| 920006 | Wide | e44976c6 | 1,950 | 25 | 64 | The dead rung |
+| 920007 | Wide, cut | e44976c6 | 1,196 | 27 | 73 | Passed |
+| 920008 | Wide | e44976c6 | 1,825 | 34 | 60 | The side member's rival, and a false alarm |
+| 920009 | Wide | e44976c6 | 1,945 | 21 | 66 | The side member's rival |
+| 920010 | Wide | e44976c6 | 1,511 | 31 | 57 | Passed |
+| 920011 | Wide | e44976c6 | 1,964 | 30 | 64 | Passed |
+| 920012 | Wide, cut | e44976c6 | 1,098 | 23 | 67 | A false alarm |
+| 920013 | Wide | e44976c6 | 1,844 | 42 | 50 | Passed |
+| 940001 | Wide | Fixed | 1,476 | 36 | 52 | A false alarm |
+| 940002 | Wide, cut | Fixed | 1,000 | 25 | 54 | Passed, but stopped at 700 s after three audits of five |
+| 940003 | Wide | Fixed | 1,483 | 22 | 49 | Passed |
+| 940004 | Wide | Fixed | 1,437 | 36 | 50 | Left open, 2 |
+| 940005 | Wide | Fixed | 1,462 | 35 | 55 | Passed |
+| 940006 | Wide | Fixed | 1,526 | 25 | 56 | Passed |
+| 940007 | Wide | Fixed | 1,465 | 31 | 58 | Left open, 3 and 4, and a false alarm |
+| 940008 | Wide | Fixed | 1,672 | 30 | 59 | Passed |
+| 940009 | Wide, cut | Fixed | 1,164 | 28 | 55 | Passed, but stopped at 700 s after three audits of five |
+| 940010 | Wide | Fixed | 1,661 | 36 | 52 | Left open, 1 |
+| 940011 | Wide | Fixed | 1,712 | 33 | 56 | Passed |
+| 940012 | Wide | Fixed | 1,493 | 32 | 56 | Passed |
+| 940013 | Wide | Fixed | 1,581 | 32 | 51 | Passed |
+
+The audits of the two stopped runs each asked for over 15,000 quotes, one at a time, and one audit took 300 s or more. The goal of 20 clean seeds of each workload is not met.
+
 ## Left open
+
+Each was read from its record, and has no case yet. The checker still fails the first three.
+
+1. **A deadline from one branch meets the height of another.** In seed 940010 a relay was on the short side of a split, where a cheat confirmed at height 15. Its justice had `blocks` of 4. At the heal the other two builders were at 17, on a branch without the cheat. Within 50 ms of firing the ladder was on its top rung, which those builders refused for its lock. That breaks rule 3, and is of rank 1.
+2. **A member that is catching up shows a dead rung.** In seed 940004 it had just started, and had the block with a higher rung two seconds before its log had that climb. A member shows no rung above the logged one, even if it has confirmed.
+3. **A slow call is told as `superseded`, and then as `saved`.** It happened twice in seed 940007 and once in 910020, at a group's members, for calls that took 0.35 to 1.1 s and succeeded. By reading, the call's parked copy is void, and its ending is told before the gateway's retry is saved.
+4. **A ladder climbed two rungs only when the leader changed.** In seed 940007 that was 25 s after it fired, with no block and no change of price in between. It paid no more than it may. Why the first leader had not climbed is not known.
