@@ -32,6 +32,8 @@ The workload gained `rung_is_goal` on 40% of ladders and, if it is wide, side me
 | 940001, and earlier runs | The price rose and fell between two readings. The builders' pools show it. |
 | 910018 | A version 3 sibling is a rival too. |
 
+These changes have a cost. The checker still fails the climbs to the top of 920008 and 920009, but no longer that of 920005, which had been only one rung over what it allowed. One commit's message says otherwise. Its allowance for a rival is generous, and should be narrowed.
+
 Three false alarms of earlier runs were not taught. Their records are gone, and an excuse written from a one-line description could be too wide:
 
 - A full relay accepts by the going price, and need not pool. The checker knows that only by the status of a call's first member.
