@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-707 of 731 are fixed, and 13 are physical limits.
+709 of 732 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -22,7 +22,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
-- If a wallet sends an anchor's ladder again to a node that has lost it, after the commitment has confirmed, the ladder climbs on even once the backup is restored. Restore first, or abandon such a ladder. ([Details](restore-leaves-a-resent-ladder-its-late-goal.md))
 
 ## All
 
@@ -198,6 +197,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | fixed |
 | [armed-ladders-bid-against-each-other](armed-ladders-bid-against-each-other.md) | 1 | broken promise | fixed |
 | [backfilling-node-blinds-a-lightning-node](backfilling-node-blinds-a-lightning-node.md) | 1 | broken promise | fixed |
+| [batch-of-ladders-pays-twice-for-one-rival](batch-of-ladders-pays-twice-for-one-rival.md) | 1 | broken promise | fixed |
 | [batchs-bump-misses-its-own-arming](batchs-bump-misses-its-own-arming.md) | 1 | broken promise | fixed |
 | [bump-through-another-gateway-misses-the-arming](bump-through-another-gateway-misses-the-arming.md) | 1 | broken promise | fixed |
 | [bump-with-the-parent-fires-an-armed-ladder](bump-with-the-parent-fires-an-armed-ladder.md) | 1 | broken promise | fixed |
@@ -727,7 +727,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rescue-waits-behind-a-burst-of-payments](rescue-waits-behind-a-burst-of-payments.md) | 3 | broken promise | fixed |
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [restarted-builder-forgets-a-carried-payment](restarted-builder-forgets-a-carried-payment.md) | 3 | broken promise | fixed |
-| [restore-leaves-a-resent-ladder-its-late-goal](restore-leaves-a-resent-ladder-its-late-goal.md) | 3 | broken promise | **open** |
+| [restore-leaves-a-resent-ladder-its-late-goal](restore-leaves-a-resent-ladder-its-late-goal.md) | 3 | broken promise | fixed |
 | [restored-group-refuses-its-next-backup](restored-group-refuses-its-next-backup.md) | 3 | broken promise | fixed |
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |

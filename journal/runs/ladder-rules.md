@@ -9,7 +9,7 @@ About 55 stories each ran on up to five networks with one builder: a lone relay,
 | Bug | In f7429a71 |
 |---|---|
 | [The floor hides the rival of a commitment that pays its way](../bugs/floor-hides-the-rival-of-a-rich-commitment.md) | No |
-| A batch of ladders pays twice for one rival | Yes, up to eight times |
+| [A batch of ladders pays twice for one rival](../bugs/batch-of-ladders-pays-twice-for-one-rival.md) | Yes, up to eight times |
 | [A returning rival of a side member takes a ladder to its top](../bugs/returning-rival-of-a-side-member-tops-a-ladder.md) | Yes |
 | [A restore leaves a resent ladder its late goal](../bugs/restore-leaves-a-resent-ladder-its-late-goal.md) | It has no goals |
 

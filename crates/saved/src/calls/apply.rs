@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use ferro_chain::Tx;
 use smallvec::SmallVec;
 
 use super::draft::{Admission, PendingRecord, Then, first_rung, imported_progress};
@@ -56,7 +57,7 @@ pub(super) fn progress_before(repeated: Option<RecordSlot>, reconciler: &Reconci
 /// with the reply, if the pool now refuses what it accepted in the dry run.
 pub(super) fn admit(
     draft: &mut PendingRecord,
-    reconciler: &Reconciler,
+    reconciler: &mut Reconciler,
     cx: &mut Context<'_>,
 ) -> Result<Reply, Box<Reply>> {
     let repeated = draft.repeated(reconciler);
@@ -79,7 +80,12 @@ pub(super) fn admit(
                 first_rung(&body.record, record_state, (ladder, *least), ancestors, reconciler, cx);
             let reply = |verdict| Reply::Ladder(Ok(LadderVerdict { rung, verdict }));
             let verdict = cx.submit_package(&client_package).map_err(|refusal| reply(Err(refusal)));
-            Ok(reply(Ok(verdict?.accepted)))
+            let accepted = verdict?.accepted;
+            // The builders still have those, and another ladder may reach them first.
+            let replaced = accepted.replaced.iter().map(Tx::txid);
+            let rivals = replaced.filter(|txid| body.record.find(txid).is_none());
+            reconciler.ladders.doubts.payments.note(&body.record, rivals, cx.clock.now);
+            Ok(reply(Ok(accepted)))
         }
         Then::Abandon => Ok(Reply::Abandoned(Ok(()))),
         Then::Import { is_known, .. } => {

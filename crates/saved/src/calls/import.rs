@@ -226,6 +226,7 @@ fn merge(
         && record.first_call_index(entry, catalog) > fork;
     if is_repeat {
         (record.repeats_since, record.first_index) = (earlier.first_called_at(), 0);
+        record.goal = earlier.goal.repeated(record.goal);
         record.fuse.iter_mut().for_each(|fuse| fuse.is_judged = true);
     }
     let is_borne_out = entry.is_wanted()

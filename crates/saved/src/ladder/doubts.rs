@@ -63,7 +63,7 @@ impl Doubts {
             for_a_payment: now < since + TO_TAKE_EFFECT,
             for_the_leader: is_follower && now < since + FOR_THE_LEADER,
         };
-        let hearing = Hearing { slot, record, receipts, builder_count, fellows, patience };
+        let hearing = Hearing { record, receipts, builder_count, fellows, patience };
         if hearing.heed(climb, &mut self.payments, cx) {
             let has_room = self.conflicts < MAX_CONFLICTS;
             let answers = has_room.then(|| (receipts.clone(), builder_count));

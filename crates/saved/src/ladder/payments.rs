@@ -3,13 +3,14 @@
 //! A rung that replaces it clears the way for all of them. But that takes a round trip to the builders, and in a group
 //! a commit too, and meanwhile each ladder is still quoted the whole price.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_wire::Moment;
 
-use crate::catalog::RecordSlot;
+use crate::record::{PackageId, Record};
 
 /// Time for a roll call, a commit, and a few round trips to the builders. It is under a third of a rescue's ten seconds.
 pub(super) const TO_TAKE_EFFECT: Duration = Duration::from_secs(3);
@@ -25,28 +26,30 @@ pub(crate) struct Payments {
 
 #[derive(Debug)]
 struct Payment {
-    payer: RecordSlot,
+    /// A call pays before its record has a slot.
+    payer: PackageId,
     until: Moment,
 }
 
 impl Payments {
     /// The first payer of a rival stays so until its time is over, so two ladders never wait for each other.
-    pub fn note(&mut self, payer: RecordSlot, rivals: impl IntoIterator<Item = Txid>, now: Moment) {
+    pub fn note(&mut self, payer: &Record, rivals: impl IntoIterator<Item = Txid>, now: Moment) {
         self.forget_old(now);
-        let until = now + TO_TAKE_EFFECT;
+        let (payer, until) = (LazyCell::new(|| payer.id()), now + TO_TAKE_EFFECT);
         for txid in rivals {
             self.by_rival.entry(txid).or_insert_with(|| {
                 self.oldest_first.push_back((until, txid));
-                Payment { payer, until }
+                Payment { payer: *payer, until }
             });
         }
         self.forget_old(now);
     }
 
     /// Whether a ladder other than this one is paying for any of `rivals`.
-    pub fn is_paid_by_other(&self, ladder: RecordSlot, rivals: &[Txid], now: Moment) -> bool {
+    pub fn is_paid_by_other(&self, ladder: &Record, rivals: &[Txid], now: Moment) -> bool {
+        let ladder = LazyCell::new(|| ladder.id());
         let mut payments = rivals.iter().filter_map(|txid| self.by_rival.get(txid));
-        payments.any(|payment| payment.payer != ladder && now < payment.until)
+        payments.any(|payment| now < payment.until && payment.payer != *ladder)
     }
 
     fn forget_old(&mut self, now: Moment) {

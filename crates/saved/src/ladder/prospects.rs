@@ -13,7 +13,6 @@ use super::awaited::{Awaited, lineage};
 use super::fellows::{Ahead, Fellows, double_spends, safe_price};
 use super::payments::Payments;
 use super::rule::Prospect;
-use crate::catalog::RecordSlot;
 use crate::chain_status::Outlook;
 use crate::context::Context;
 use crate::outside::roomy::Trial;
@@ -27,8 +26,8 @@ pub(crate) struct Contender<'a> {
     /// These may help to pay for a rung.
     pub siblings: &'a [Tx],
     pub fellows: Fellows<'a>,
-    /// Its slot, and the rivals that ladders are paying for. A call must be answered now, so it waits for none.
-    pub payments: Option<(RecordSlot, &'a Payments)>,
+    /// The rivals that ladders are paying for. A call must be answered now, so it waits for none.
+    pub payments: Option<&'a Payments>,
     /// Whether its wallet submits it for the first time, and so means to replace what it double-spends.
     pub is_first_call: bool,
 }
@@ -162,8 +161,9 @@ impl<'a> Prospects<'a> {
     }
 
     fn is_paid(&mut self, refusal: &Refusal, cx: &Context<'_>) -> bool {
-        let is_paid = self.ladder.payments.is_some_and(|(slot, payments)| {
-            payments.is_paid_by_other(slot, &rivals_in(refusal, self.ladder.record), cx.clock.now)
+        let Contender { record, payments, .. } = self.ladder;
+        let is_paid = payments.is_some_and(|payments| {
+            payments.is_paid_by_other(record, &rivals_in(refusal, record), cx.clock.now)
         });
         self.awaits_payment |= is_paid;
         is_paid

@@ -8,13 +8,11 @@ use super::climb::Climb;
 use super::fellows::Fellows;
 use super::payments::Payments;
 use super::prospects::{is_for_the_floor, rivals_in};
-use crate::catalog::RecordSlot;
 use crate::context::Context;
 use crate::record::Record;
 
 /// The builders' answers about the rung that one ladder shows.
 pub(super) struct Hearing<'a> {
-    pub slot: RecordSlot,
     pub record: &'a Record,
     pub receipts: &'a Receipts,
     pub builder_count: usize,
@@ -43,7 +41,7 @@ struct Request<'a> {
 impl Hearing<'_> {
     /// Notes in `climb` what the answers call for. Returns whether its patience may have put a climb off.
     pub fn heed(&self, climb: &mut Climb, payments: &mut Payments, cx: &Context<'_>) -> bool {
-        let Self { slot, record, receipts, patience, .. } = *self;
+        let Self { record, receipts, patience, .. } = *self;
         let (rungs, shown, now) = (record.rungs(), climb.shown(), cx.clock.now);
         let fees_sat = Vec::from_iter(rungs.iter().map(|it| record.fee_sat(&it.child, cx.chain)));
         // A price that no rung meets is ignored: climbing would only cost more once the pin is gone. A refusal
@@ -63,7 +61,7 @@ impl Hearing<'_> {
                 behind += 1;
                 is_put_off |= ahead.has_unknown;
             } else if patience.for_a_payment
-                && payments.is_paid_by_other(slot, &rivals_in(refusal, record), now)
+                && payments.is_paid_by_other(record, &rivals_in(refusal, record), now)
             {
                 is_put_off = true;
             } else if let Some(rung) = rung_to_pay(refusal) {
@@ -78,7 +76,7 @@ impl Hearing<'_> {
         }
         climb.note_request(rung, requests.iter().any(|it| it.rung == rung && it.is_copy));
         let met = requests.iter().filter(|request| request.rung <= rung);
-        payments.note(slot, met.flat_map(|request| rivals_in(request.refusal, record)), now);
+        payments.note(record, met.flat_map(|request| rivals_in(request.refusal, record)), now);
         is_put_off
     }
 

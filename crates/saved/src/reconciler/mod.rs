@@ -548,10 +548,10 @@ impl Reconciler {
         let is_first_call = (is_opening || climb.is_opening())
             && !entry.was_armed
             && record.repeats_since == Timestamp(0);
-        let payments = Some((slot, &self.ladders.doubts.payments));
+        let payments = Some(&self.ladders.doubts.payments);
         let ladder = Contender { record, outlook, siblings, fellows, payments, is_first_call };
         let mut choice = review(&ladder, &mut climb, cx);
-        self.ladders.doubts.payments.note(slot, choice.replaced.drain(..), cx.clock.now);
+        self.ladders.doubts.payments.note(record, choice.replaced.drain(..), cx.clock.now);
         choice.blockers.is_incomplete |= is_doubting;
         let is_pressing = self.ladders.urgency(slot) == Urgency::Pressing;
         if !is_pressing

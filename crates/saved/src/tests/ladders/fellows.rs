@@ -75,3 +75,20 @@ fn a_block_counts_against_a_ladder_although_it_raises_another_into_its_place() {
     rig.mine(&[]);
     assert_eq!(rig.place_of(&second), (1, PackageState::Waiting));
 }
+
+#[test]
+fn no_ladder_pays_again_for_a_rival_that_another_has_replaced_in_its_call() {
+    let mut rig = relay();
+    let rival = spend(&[coin(0), coin(1)], 12_000).build();
+    assert!(rig.relay(&[&rival]));
+    let [first, second] = [0, 1].map(|number| rungs(spend(&[coin(number)], 0), 1_000));
+    for rungs in [&first, &second] {
+        rig.send_ladder(&[], rungs, FAR);
+        rig.run_for(Duration::from_millis(10));
+    }
+    rig.hear_now(&second, outbid_by(&[&rival], Some(12_000)));
+    rig.run_for(Duration::from_secs(1));
+    assert!(rig.pool.contains(&first[4].txid()) && rig.pool.contains(&second[0].txid()));
+    // The builders may never take the first one.
+    assert_eq!(rig.place_of(&second).0, 4);
+}

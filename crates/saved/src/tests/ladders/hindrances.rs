@@ -41,6 +41,12 @@ impl Rig {
 
     /// The only builder refuses the rung that a ladder shows, or else holds it.
     pub(super) fn hear_of(&mut self, rungs: &[Tx], refusal: Option<Refusal>) {
+        self.hear_now(rungs, refusal);
+        self.settle();
+    }
+
+    /// The same, but no time passes.
+    pub(super) fn hear_now(&mut self, rungs: &[Tx], refusal: Option<Refusal>) {
         let txid = rungs[0].txid();
         let id = self.with(|saved, cx| saved.status(txid, cx)).unwrap().unwrap().parcel.unwrap();
         let refusal = refusal.map(|refusal| (NodeId([0; 32]), refusal));
@@ -50,7 +56,6 @@ impl Rig {
         };
         let tally = ferro_delivery::Tally { id, txid, receipts };
         self.with(|saved, cx| saved.handle_tally(&tally, 1, cx));
-        self.settle();
     }
 }
 
