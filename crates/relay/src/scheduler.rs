@@ -24,9 +24,7 @@ pub enum Work {
     Rescues,
     /// Wallets' questions. They are short, and would wait out the long slices of any class that they shared.
     Questions,
-    /// Bringing the pool to a tip that has been found good. Only a builder's block can cause it.
-    Moving,
-    /// The rest of following the chain, and what that means for saved packages.
+    /// Following the chain, and what that means for saved packages.
     Tip,
     /// Payments that proven links carry, their passing on and their receipts. Gossip only repeats those.
     Payments,
@@ -61,10 +59,9 @@ pub struct Scheduler {
 
 impl Work {
     /// Each is at its own number.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 7] = [
         Self::Rescues,
         Self::Questions,
-        Self::Moving,
         Self::Tip,
         Self::Payments,
         Self::Fresh,
@@ -74,7 +71,7 @@ impl Work {
 
     fn weight(self) -> u64 {
         match self {
-            Self::Rescues | Self::Moving => 96,
+            Self::Rescues => 96,
             Self::Payments => 64,
             Self::Questions | Self::Tip => 24,
             // A courier's link also brings carried packages, and the rescues that a reorganization has undone.

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use ferro_chain::{Block, ChainView, NextTip, TipChange, UndoneTxs};
 use ferro_pool::{BlockTxs, Returning};
-use ferro_relay::scheduler::Work;
 use ferro_saved::Joined;
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::Readiness;
@@ -58,14 +57,9 @@ impl Node {
         self.advance_move();
     }
 
-    /// Nothing waits for the tidying after a move, until the next has begun.
-    pub(super) fn class_of_move(&self) -> Work {
-        if self.pool.is_preparing() { Work::Moving } else { Work::Tip }
-    }
-
-    pub(super) fn poll_move_timeout(&self, work: Work) -> Moment {
+    pub(super) fn poll_move_timeout(&self) -> Moment {
         let has_work = self.pool.wants_tidying() || self.pool.is_preparing();
-        if has_work && work == self.class_of_move() { Moment::START } else { Moment::NEVER }
+        if has_work { Moment::START } else { Moment::NEVER }
     }
 
     /// Does one slice of finishing the last move, or else of preparing the next.

@@ -30,8 +30,7 @@ impl Node {
                     .min(self.poll_heartbeat_timeout())
                     .min(self.poll_pulse_timeout()),
                 Work::Tip if self.clock.now >= self.tip_reviewed + TIP_REVIEW => Moment::START,
-                Work::Tip => self.poll_chain_timeout().min(self.poll_move_timeout(work)),
-                Work::Moving => self.poll_move_timeout(work),
+                Work::Tip => self.poll_chain_timeout().min(self.poll_move_timeout()),
                 Work::Fresh => self.poll_pool_timeout(),
                 Work::Repair => self.gossip.poll_repair(),
                 Work::Payments => self.delivery.poll_patient(),
@@ -54,8 +53,6 @@ impl Node {
         if is_chosen(Work::Tip) {
             self.tip_reviewed = self.clock.now;
             self.handle_chain_timeout();
-        }
-        if is_chosen(self.class_of_move()) {
             self.advance_move();
             self.publish_pool_changes();
         }
