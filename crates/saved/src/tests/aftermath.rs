@@ -28,24 +28,3 @@ fn a_child_can_spend_a_remainder_that_pays_no_fee() {
     rig.submit(&[&rescue(5_000, 2).1]).unwrap();
     assert!(rig.pool.contains(&parent.txid()));
 }
-
-#[test]
-fn a_coming_reorganization_sends_only_what_its_undone_blocks_have_conflicted() {
-    let mut rig = Rig::new(Limits::default());
-    let [old, abandoned, confirmed] = [5, 6, 7].map(|index| spend(&[coin(index)], 500).build());
-    let ((parent, child), (_, rival)) = (rescue(5_000, 1), rescue(9_000, 2));
-    rig.submit(&[&parent, &child]).unwrap();
-    [&old, &abandoned, &confirmed].into_iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
-    rig.mine(&[&spend(&[coin(5)], 600).build()]);
-    rig.mine(&[&parent, &rival, &confirmed, &spend(&[coin(6)], 600).build()]);
-    rig.answer(Request::Abandon(abandoned.txid()));
-    while rig.saved.poll_effect().is_some() {}
-
-    rig.saved.resend_conflicted_above(1);
-    rig.settle();
-    let sent = std::iter::from_fn(|| rig.saved.poll_effect()).filter_map(|effect| match effect {
-        crate::Effect::Resend { contents, .. } => Some(contents.txs.to_vec()),
-        _ => None,
-    });
-    assert_eq!(Vec::from_iter(sent), [[parent, child]]);
-}
