@@ -1,6 +1,5 @@
 //! Gossip's messages and their bytes.
 
-pub mod feed;
 mod id;
 mod sketch;
 
@@ -8,7 +7,6 @@ use ferro_chain::{OutPoint, Tx};
 use ferro_pool::MAX_VACANCIES;
 use smallvec::SmallVec;
 
-use self::feed::FeedMessage;
 pub use self::id::{Magnitude, Salt, ShortId, sat_per_kvb};
 pub use self::sketch::{MAX_CELLS, Sketch};
 use crate::{Reader, WireError, Writer};
@@ -112,8 +110,6 @@ pub enum GossipMessage {
         /// As in an announcement.
         offers: Vec<Offer>,
     },
-    /// One of the feed's.
-    Feed(FeedMessage),
 }
 
 /// A transaction that the sender holds.
@@ -187,13 +183,12 @@ impl GossipMessage {
                 Ok(OutPoint { txid: reader.txid()?, vout: reader.u32()? })
             })?),
             16 => Self::Invite(Magnitude(reader.u8()?)),
-            kind => Self::Feed(FeedMessage::read(kind, reader)?),
+            kind => return Err(WireError::UnknownKind(kind)),
         })
     }
 
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
-            Self::Feed(message) => message.write(writer),
             Self::Open(salt) => writer.u8(0).u64(salt.0),
             Self::Floor { sat_per_kvb } => writer.u8(1).varint(*sat_per_kvb),
             Self::Announce { again, offers } => writer.u8(2).flag(*again).list(offers, write_offer),

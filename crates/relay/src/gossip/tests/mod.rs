@@ -2,7 +2,6 @@
 
 mod censorship;
 mod eager;
-mod feeding;
 mod floors;
 mod forks;
 mod honest;
