@@ -21,6 +21,8 @@ Such a row is known by its lack of a stamp, so the fix needs no stored mark, and
 
 Until then, a salvage believes the deletion unless damage lies between the row and it. Whatever took the row's place was written later than the row.
 
+The first version looked for the stamp's flag one byte early, having overlooked the version that starts each value. So it took every row that a call had made for an old one, and a start after any disarming copied the store for nothing. Its tests made up their rows with the same mistake. `every_change_outlasts_damage_to_each_other_record` showed it, by finding its records cleaned away.
+
 Not chosen:
 
 - Rewriting before the node starts would keep a large tower from offering anything for seconds.

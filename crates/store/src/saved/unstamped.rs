@@ -9,8 +9,8 @@ use std::ops::Range;
 use super::entry::Stored;
 
 pub const ROW_KEYS: Range<u64> = 1 << 62..(1 << 62) + (1 << 32);
-/// A row's kind follows its serial number and its index.
-const KIND_OFFSET: usize = 16;
+/// A row's kind follows its version, its serial number and its index.
+const KIND_OFFSET: usize = 1 + 8 + 8;
 const HAS_STAMP: u8 = 0x80;
 
 /// Follows the changes of a log, and has a note for each such row that is live.

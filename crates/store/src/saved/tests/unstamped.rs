@@ -10,10 +10,16 @@ fn text(key: u64, text: &str) -> Change {
     (key, Some(text.as_bytes().to_vec()))
 }
 
+/// As the table encodes one: a version, a serial number, an index whose top bit marks a copy, and the kind.
+fn row(key: u64, index: u64, kind: u8) -> Change {
+    let start = [[0x80].as_slice(), &7u64.to_le_bytes(), &index.to_le_bytes(), &[kind]].concat();
+    (key, Some([start.as_slice(), b"the ladder"].concat()))
+}
+
 /// A row that is deleted once, with other records before and after it. Its kind has no stamp.
 fn disarmed() -> Fixture {
     let mut fixture = Fixture::new();
-    let row = text(ROW, "serial..index...\x02 the ladder");
+    let row = row(ROW, 3, 0x02);
     for change in [text(20, "before"), row, text(21, "between"), put(22, 300_000), (ROW, None)] {
         fixture.commit(&[change]).unwrap();
     }
@@ -62,8 +68,8 @@ fn before_that_it_comes_back_only_if_what_it_fired_may_be_lost() {
 #[test]
 fn a_live_or_stamped_row_causes_no_cleaning() {
     let mut fixture = Fixture::new();
-    let stamped = (ROW + 1, Some(vec![0x82; 40]));
-    fixture.commit(&[(ROW, Some(vec![2; 40])), stamped, (ROW + 1, None)]).unwrap();
+    let (called, copied) = (row(ROW + 1, 3, 0x82), row(ROW + 2, 1 << 63, 0x82));
+    fixture.commit(&[row(ROW, 3, 0x02), called, copied, (ROW + 1, None), (ROW + 2, None)]).unwrap();
     assert!(
         !Fixture::start(Disk::holding(fixture.disk.after_kill())).unwrap().log.wants_cleaning()
     );
