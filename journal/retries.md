@@ -48,11 +48,13 @@ One run each, of seed 1. The rules were added together, so only the pairs under 
 
 At 4,624 the other 34 kept a p99 of 0.21 s by courier. **Eight of 2,526 rescues took over ten seconds to the slow builders**, and the slowest 10.9 s. That run lacked rule 11, and the copy that a rescue now gets at 6 s. At 12,000, which had that copy, **the others' p99 was 0.37 s, and 15 rescues of 2,415 were late**, the slowest at 12.0 s. Some payments had not reached the slow builders after 15 s. So the census still fails at both sizes, although nothing collapses.
 
-Rule 11 is meant for those rescues, since the six were still offered 15,400 packets for a room of 13,100, and 6,000 of them were heartbeats. **No large run has measured it.** Nor have `reorg` and `partition` been run, or `cut` and `censors` above 100 nodes.
+Rule 11 is meant for those rescues, since the six were still offered 15,400 packets for a room of 13,100, and 6,000 of them were heartbeats. **No large run has measured it.** Nor have `reorg` and `partition` been run, or `cut` and `censors` above 300 nodes.
 
 | Other troubles | f7429a71 | Now |
 |---|--:|--:|
 | `cut`, 100 nodes: the slowest payment | 10 of 67 never | 4.8 s |
+| `cut`, 300 nodes with 40 builders at 300 tx/s: the slowest payment; carried rescue | not run | 6.2; 6.2 s |
+| `censors`, the same | not run | 2.9; 1.8 s |
 | `herd`, 60 nodes: the last of 15,000 closes, with one of the four swallowing | over half late, in an earlier trial | 3.5 s |
 | `hostile`, 24 nodes: p99 with and without the courier | 5.9; 4.9 s | 4.7; 4.9 s |
 | `islands`, 24 nodes: the slowest | 5.1 s | 3.8 s |
