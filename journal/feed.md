@@ -12,6 +12,8 @@ With the feed, two of the simulator's tests in `scarcity` fail: `nodes_that_cann
 
 The likely cause was not confirmed. Offers obey windows, which narrow when a node is behind and close while it connects a block. A feed has no window: its batches are read and judged whatever else waits, until 8 MiB are queued. The first thing to try is that a node which is behind, as `downloads` judges that, takes no feed. That would return an overloaded host to the dearer way, so a window for batches may be better.
 
+`a_block_is_not_denied_while_its_only_holder_is_still_on_it_or_down` also failed twice with the feed, on a crowded machine: its killed member came back without the stale block. That was not traced.
+
 Its 13 tests in `gossip/tests/feeding.rs` passed, as did the other tests of gossip, and `ferro sim` with `one-honest-peer`, `one-honest-relay`, `withhold`, `bumps` and `orphans` at 40 nodes. One test of the node had to expect a payment's first offer after 4.5 s in place of 1.5.
 
 ## What it gained
