@@ -9,7 +9,7 @@ use ferro_wire::courier::Priority;
 
 use super::horizon::Horizon;
 use super::pairing::Paired;
-use super::relations::Relations;
+use super::relations::{Relations, live_rivals};
 use super::request::{AbandonError, LadderSubmission, LadderVerdict, Request, Submission};
 use super::stop::Stop;
 use super::strangers;
@@ -188,6 +188,10 @@ impl PendingRecord {
         let mut record = ladder_record(&ladder, origin, &ancestors, cx);
         limits::check(&record).map_err(|excess| refused(0, excess.into()))?;
         let old = reconciler.records.repeat_of(&record)?;
+        let is_superseded = old.as_ref().is_some_and(|(slot, old)| {
+            !reconciler.records.catalog[*slot].is_wanted()
+                && reconciler.records.is_repeatable(*slot, old)
+        });
         let old = old.filter(|(slot, _)| reconciler.records.catalog[*slot].is_wanted());
         match &old {
             // Some of its rungs may have lost their coins since, so they are not vetted again. It may
@@ -214,6 +218,11 @@ impl PendingRecord {
             old.map(|(old, _)| reconciler.record_state(old, cx.chain)).unwrap_or_default();
         let picked =
             first_rung(&record, &mut record_state, (&ladder, 0), &ancestors, reconciler, cx);
+        // To wait behind its own bump would bring back what that has ended.
+        if is_superseded && !live_rivals(&record, &reconciler.records.catalog).is_empty() {
+            unpooled::test(&rung_package(&ladder, picked.0, &ancestors), reconciler, cx)?
+                .map_err(|refusal| refused(picked.0, refusal))?;
+        }
         let least = least_rung(picked, (&ladder, &ancestors), reconciler, cx)?;
         // Last, so that a gateway does not try again a call that is refused in any case.
         let relations = origin.horizon.relate(&mut record, reconciler, cx)?;

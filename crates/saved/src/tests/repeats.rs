@@ -68,7 +68,7 @@ impl Rig {
 #[test]
 fn a_ladder_that_is_sent_again_ends_no_later_one() {
     // With the same coins the bump supersedes the old ladder, and with one more both stay.
-    for coins in [&[1][..], &[1, 2]] {
+    for (coins, old_state) in [(&[1][..], None), (&[1, 2], Some(Waiting))] {
         for mut rig in lone_and_leader() {
             let new = rungs(coins, &[3_000, 300_000]);
             for children in [doubling(), new.clone(), doubling(), doubling()] {
@@ -76,7 +76,7 @@ fn a_ladder_that_is_sent_again_ends_no_later_one() {
             }
             assert_eq!(
                 [&doubling()[0], &new[0]].map(|tx| rig.state(tx)),
-                [Some(Waiting), Some(Pooled)]
+                [old_state, Some(Pooled)]
             );
             let mut spare = self::rig();
             spare.import_all(&rig.exports());
