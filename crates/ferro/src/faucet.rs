@@ -3,7 +3,6 @@
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bitcoin::address::NetworkUnchecked;
@@ -11,7 +10,7 @@ use bitcoin::hex::DisplayHex;
 use bitcoin::{Address, Amount, Denomination, Network, OutPoint};
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{COIN_SAT, SHOWN_GENESIS_COINS, Script, Tx};
-use ferro_rpc::client::{CallError, Client, RpcError};
+use ferro_rpc::client::Client;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -95,16 +94,6 @@ async fn next_block_sat_per_kvb(node: &Client) -> anyhow::Result<u64> {
         #[serde(with = "bitcoin::amount::serde::as_btc")]
         feerate: Amount,
     }
-    // A builder that has just started gives no price for two seconds.
-    let mut tries = 0..50;
-    loop {
-        match node.call::<Estimate>("estimatesmartfee", (1, "conservative")).await {
-            Err(CallError::Rpc(error))
-                if error.code == RpcError::WARMING_UP && tries.next().is_some() =>
-            {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
-            estimate => return Ok(estimate?.feerate.to_sat()),
-        }
-    }
+    let estimate: Estimate = node.call("estimatesmartfee", (1, "conservative")).await?;
+    Ok(estimate.feerate.to_sat())
 }
