@@ -39,7 +39,7 @@ pub(crate) struct Requests(Vec<mpsc::UnboundedReceiver<Request>>);
 pub(crate) const PAYMENTS: Work = Work::Fresh;
 /// The questions of wallets and the operator, and then those of strangers and readers. However many they are and
 /// whatever each costs, they are not in a rescue's queue, and get only their class's share of a busy node's time.
-pub(crate) const QUESTIONS: [Work; 2] = [Work::Tip, Work::Repair];
+pub(crate) const QUESTIONS: [Work; 2] = [Work::Questions, Work::Repair];
 
 impl Requests {
     pub(crate) fn has(&self, work: Work) -> bool {

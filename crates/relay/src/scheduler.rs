@@ -22,7 +22,9 @@ pub const RESCUE_PRICE: u32 = 6;
 pub enum Work {
     /// Its own clients' packages, its group and its courier, and rescues from links that are proven.
     Rescues,
-    /// Following the chain, what that means for saved packages, and wallets' questions.
+    /// Wallets' questions. They are short, and would wait out the long slices of any class that they shared.
+    Questions,
+    /// Following the chain, and what that means for saved packages.
     Tip,
     /// Payments that proven links carry, their passing on and their receipts. Gossip only repeats those.
     Payments,
@@ -57,14 +59,21 @@ pub struct Scheduler {
 
 impl Work {
     /// Each is at its own number.
-    pub const ALL: [Self; 6] =
-        [Self::Rescues, Self::Tip, Self::Payments, Self::Fresh, Self::Repair, Self::Strangers];
+    pub const ALL: [Self; 7] = [
+        Self::Rescues,
+        Self::Questions,
+        Self::Tip,
+        Self::Payments,
+        Self::Fresh,
+        Self::Repair,
+        Self::Strangers,
+    ];
 
     fn weight(self) -> u64 {
         match self {
             Self::Rescues => 96,
             Self::Payments => 64,
-            Self::Tip => 24,
+            Self::Questions | Self::Tip => 24,
             // A courier's link also brings carried packages, and the rescues that a reorganization has undone.
             Self::Fresh | Self::Repair => 12,
             Self::Strangers => 4,
@@ -122,6 +131,21 @@ mod tests {
             assert!(
                 turns.iter().all(|count| count.abs_diff(100 * work.weight()) <= 5),
                 "{turns:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_question_waits_for_one_slice_however_long_the_chain_has_taken() {
+        let mut scheduler = Scheduler::default();
+        for _ in 0..100 {
+            scheduler.charge((Work::Tip, Source::Own), 16 * SLICE);
+            (0..20).for_each(|_| {
+                _ = take_turn(&mut scheduler, |turn| turn.0 as u8 > Work::Questions as u8)
+            });
+            assert_eq!(
+                take_turn(&mut scheduler, |turn| turn.0 != Work::Rescues).0,
+                Work::Questions
             );
         }
     }

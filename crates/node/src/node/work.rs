@@ -34,7 +34,7 @@ impl Node {
                 Work::Fresh => self.poll_pool_timeout(),
                 Work::Repair => self.gossip.poll_repair(),
                 Work::Payments => self.delivery.poll_patient(),
-                Work::Strangers => Moment::NEVER,
+                Work::Questions | Work::Strangers => Moment::NEVER,
             })
         })
     }

@@ -3,9 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use ferro_relay::scheduler::Work;
 use ferro_wire::{Lane, LinkId, Moment};
 
 use super::event::{End, Frame, Scheduled};
+
+/// The queue of a wire's events that are not read ahead. The others have the numbers of their classes of work.
+pub(super) const USUAL: usize = Work::Payments as usize + 1;
 
 /// The transport cuts bulk messages into pieces this long, so an urgent one waits for one at most.
 const BULK_PIECE_BYTES: u32 = 16 << 10;
@@ -27,7 +31,7 @@ pub(super) struct Wire {
     /// Frames that are in the card, or wait for the processor. No later one may overtake them.
     pub(super) frames_coming: u32,
     /// The events that wait for the processor: the rescues and the blocks that are read ahead, and the rest.
-    pub(super) due: [VecDeque<Scheduled>; 4],
+    pub(super) due: [VecDeque<Scheduled>; USUAL + 1],
     /// Until then it is filled by a group's messages, if its rate is limited.
     pub(super) busy_until: Moment,
     /// The time that its fees have bought.

@@ -10,9 +10,7 @@ use ferro_wire::{Lane, LinkId, Message, Moment, Purpose};
 
 use super::{Host, Surroundings};
 use crate::engine::event::{Event, Scheduled};
-
-/// The queue of a wire's events that are not read ahead. The others have the numbers of their classes of work.
-const USUAL: usize = Work::Payments as usize + 1;
+use crate::engine::links::USUAL;
 
 /// Events whose time has come.
 #[derive(Default)]
