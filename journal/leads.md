@@ -12,19 +12,16 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - The storm `droppers` lost three payments at 1,000 nodes with no courier. Its graph left 22 relays with no honest path. It was not compared with 5c6418f6. A later run had 20 such relays, and was stopped after 25 minutes of CPU.
 - By courier, the hostile benchmark's worst p99 is now that of the reorganization, and 0.55 to 0.94 s against 0.34 to 0.43. By reading, the likeliest cause is 5ab4f944, which moved the benchmark's own polls into the class of work that also connects blocks. The report's time for the last poll would show that.
 - In `ferro throughput --rate 90000 --seconds 8 --seed 951`, on cores that passed a quarter of that, two of 720,727 transactions never reached a sink. The node had accepted them. Sinks do no pool sync, which may be why.
-
-## Checks and promises to make strict
-
+- `a_block_is_not_denied_while_its_only_holder_is_still_on_it_or_down` failed three times on busy cores, twice with the feed. In the one that was read, the killed holder came back without its losing block. f7429a71 lost its tip in 6 of 8 kills right after a block, so the kill probably came before the write.
+- The control of `limit_builder_that_was_long_down_needs_a_named_peer` was not ready after a short stop, once, on overloaded cores.
+- In [the hostile runs with probes](questions-and-revivals.md), relays read 4.6 bytes for each byte of traffic, against 3.4 in one run of f7429a71.
 
 ## Read only
 
+- A follower that gets a parent by gossip before the log's entry can [fire an ended record](bugs/bump-with-the-parent-fires-an-armed-ladder.md) over a bump's cheaper first rung.
 - During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
 
 ## Found since 063c7cb4
 
-- A member of 063c7cb4, which was no release, stops at the first repeat that a later leader logs.
-- With `group/` deleted at every member, no leader comes, and `resumegroup` is refused. 5c6418f6 does the same.
-- In an overloaded `ferro throughput`, 2 of 720,727 transactions reached no sink.
 - `a_paused_peer_is_dropped_and_linked_again_when_it_resumes` timed out once, and passed 26 times since.
-- A file that is named `rulings` in the data directory stops the start.
 - Two checks are wider than they need be. The model of restores accepts either outcome in [two situations](forks.md). The tower's model and simulator excuse arrivals after a rise of the floor, and any refusal whose only conflict is the trigger.

@@ -1,6 +1,6 @@
 # Questions get a class, and revived rescues leave early
 
-**Both changes are in the history, and are not in force.** Revert the commit "Hold back the questions' class and the early offers" to have them. [What is left](#what-is-left) comes first.
+**The questions' class is in force, and the early offers are not.** To have those, revert what the commit "Hold back the questions' class and the early offers" did to `node/following.rs` and to `saved`. [What is left](#what-is-left) comes first.
 
 ## The problem
 
@@ -49,6 +49,6 @@ Such an offer goes on for up to five minutes, as every offer to builders on anot
 
 ## What is left
 
-- Run the simulator's tests to their end. Eight of 23 passed, and 14 had not finished. `a_group_answers_as_one_node_while_its_members_fail` failed, as it did without the changes. The tests of `node`, `saved`, `relay`, `transport` and `daemon` passed.
-- Add the new class to the shares in `docs/security.md`, and both changes to the changelog.
+- Make an abandonment recall an early offer.
+- Run the simulator's tests to their end with the early offers. Eight of 23 passed, and 14 had not finished. `a_group_answers_as_one_node_while_its_members_fail` failed, as it did without the changes. The tests of `node`, `saved`, `relay`, `transport` and `daemon` passed.
 - Time them alternately with f7429a71, without probes. No run has met the goal of 0.35 s with `revived` counted, and a switch of 20,000 transactions has not been timed.
