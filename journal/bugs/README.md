@@ -8,11 +8,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-710 of 733 are fixed, and 13 are physical limits.
+710 of 734 are fixed, and 13 are physical limits.
 
 ## Open
 
 - After a lost disk, an old ladder that is sent again before the restore can end its own bump. Restore first, or send the bump again too. ([Details](repeat-after-a-loss-ends-a-restored-bump.md))
+- When a split heals, a relay that saw a cheat confirm on the losing side can pay its armed ladder's top rung early. Keep that rung at a fee that you would accept. ([Details](split-brings-an-armed-deadline-forward.md))
 - If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back raises the ladder until its rung pays as much as that rival, which can be a climb too many. Submit such a transaction in a call of its own. ([Details](returning-rival-of-a-side-member-tops-a-ladder.md))
 - If a wallet abandons a parent and double-spends it with a rival that adds a coin, a child that was saved apart can go on waiting after that rival has gone. Submit the parent again. ([Details](rival-makes-an-abandoned-parent-beaten.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
@@ -101,6 +102,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
 | [sole-survivor-never-fires-its-last-arming](sole-survivor-never-fires-its-last-arming.md) | 1 | lost data | fixed |
+| [split-brings-an-armed-deadline-forward](split-brings-an-armed-deadline-forward.md) | 1 | lost data | **open** |
 | [stranger-ends-anothers-claim](stranger-ends-anothers-claim.md) | 1 | lost data, security | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
 | [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | fixed |

@@ -108,7 +108,7 @@ The audits of the two stopped runs each asked for over 15,000 quotes, one at a t
 
 ## Left open
 
-Each was read from its record, and has no case yet. The checker still fails the first three.
+Each was read from its record, and only [the first](../bugs/split-brings-an-armed-deadline-forward.md) has a case. The checker still fails the first three.
 
 1. **A deadline from one branch meets the height of another.** In seed 940010 a relay was on the short side of a split, where a cheat confirmed at height 15. Its justice had `blocks` of 4. At the heal the other two builders were at 17, on a branch without the cheat. Within 50 ms of firing the ladder was on its top rung, which those builders refused for its lock. That breaks rule 3, and is of rank 1.
 2. **A member that is catching up shows a dead rung.** In seed 940004 it had just started, and had the block with a higher rung two seconds before its log had that climb. A member shows no rung above the logged one, even if it has confirmed.

@@ -3,7 +3,7 @@ import time
 
 from fault_cases import Group
 from groups_cases import fee_at, hexes, is_success, rungs_of
-from harness import CASES, Net, Tx, case, coin, happens, need, promise, run_cases, wait
+from harness import CASES, Net, Route, Tx, case, coin, happens, need, promise, run_cases, wait
 
 CASES.clear()  # those of the imported files
 
@@ -48,6 +48,36 @@ def justice_with_a_lagging_member(is_lagging):
         group.cut([late], group.net.nodes, False)
         late.reaches(9), time.sleep(2)
         return fee_at(group.builder, JUSTICES)
+
+
+def justice_after_a_split(confirms_cheat):
+    """The relay is with one builder of three. The other two make six blocks without the cheat."""
+    with Net(3, 1) as (near, far, other, relay):
+        ways = [Route(far), Route(other)]
+        far.start(published=[far, other]), other.start(addnode=[far], published=[far, other])
+        near.start(addnode=ways, published=[near, *ways]), relay.start(addnode=[near], published=[near, *ways])
+        far.reaches(0).mine()
+        [it.reaches(1) for it in (near, other, relay)]
+        fire_a_justice(near, relay)
+
+        def cut(is_cut):
+            for way in ways:
+                way.is_cut = is_cut
+        cut(True)
+        near.block(*[CHEAT] * confirms_cheat), relay.reaches(2)
+        [far.block() for _ in range(6)]
+        other.reaches(7)
+        # The heartbeats come by the relay's courier, and the blocks only through `near`.
+        near.pause(), cut(False), time.sleep(8), near.resume()
+        relay.reaches(7), time.sleep(2)
+        return fee_at(far, JUSTICES)
+
+
+@case
+def a_split_does_not_bring_an_armed_ladders_deadline_forward():
+    need((got := justice_after_a_split(False)) <= 5_000, f"control: {got}")
+    fee = justice_after_a_split(True)
+    promise(fee <= 5_000, f"the cheat is unconfirmed on the winning branch, and the justice pays {fee} sat, against {got}")
 
 
 @case
