@@ -125,6 +125,11 @@ pub(super) fn margin_sat(
     Some(fee_sat(&new, &coins, &old_coins)? - fee_sat(&old, &old_coins, &coins)?)
 }
 
+/// The bytes whose relay `later` must pay for, to replace `earlier` in a pool.
+pub(super) fn new_bytes(later: &Record, earlier: &Record) -> u64 {
+    new_members(later, earlier).iter().map(|tx| tx.bytes().len() as u64).sum()
+}
+
 /// Whether `later` may have been meant for `earlier`. A repeat is no new wish: it has a higher stamp, but ends only
 /// what its first call could have ended. A call that was held up is stamped when it arrives, so if the stamps are in
 /// the wrong order, they say nothing.

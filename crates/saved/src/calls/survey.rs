@@ -15,7 +15,7 @@ use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Submitter};
 use crate::records::Records;
 use crate::remainder::Survivors;
-use crate::supersede::{beats_a_member, margin_sat, may_be_meant_for, supersedes};
+use crate::supersede::{beats_a_member, margin_sat, may_be_meant_for, new_bytes, supersedes};
 
 /// The committed records that bear on one.
 #[derive(Debug, Default)]
@@ -149,13 +149,16 @@ impl Survey {
             let (entry, rival) = (&catalog[slot], records.get(slot)?);
             let outbids =
                 |rung: u8| Some(margin_sat(record, (&rival, rung.into()), value_sat)? > 0);
+            // A call must pay for what it would replace, even a repeat that ends nothing new.
+            let is_judged = record.fuse.is_none() && !record.is_remainder;
+            if is_judged && entry.is_open() && !is_later(entry) {
+                let relay_sat =
+                    cx.pool.limits().incremental_sat_per_byte.times(new_bytes(record, &rival));
+                self.pays_too_little |=
+                    margin_sat(record, (&rival, entry.logged_rung.into()), value_sat)
+                        .is_some_and(|margin_sat| margin_sat < i128::from(relay_sat).max(1));
+            }
             if !may_be_meant_for(record, &rival) {
-                // A repeat ends nothing new, but must pay for what it would replace.
-                let is_judged = record.fuse.is_none() && !record.is_remainder;
-                self.pays_too_little |= is_judged
-                    && entry.is_open()
-                    && !is_later(entry)
-                    && outbids(entry.logged_rung) == Some(false);
                 continue;
             }
             match (outbids(0), is_later(entry)) {

@@ -119,6 +119,22 @@ fn a_parked_repeat_is_not_adopted_unless_it_pays_for_its_bump() {
 }
 
 #[test]
+fn a_parked_bump_is_not_adopted_unless_it_pays_for_its_relay() {
+    for (fee_sat, pays) in [(2_010, false), (3_000, true)] {
+        let (mut leader, mut member) = (Rig::leader(), Rig::leader());
+        let [first, bump] = [2_000, fee_sat].map(|fee_sat| spend(&[coin(0)], fee_sat).build());
+        leader.answer(lone(&first));
+        member.now = leader.now;
+        member.route(lone(&bump), leader.saved.highest_index(), true);
+        member.run_for(Duration::from_millis(310));
+        assert_eq!(member.saved.stats().parked, 1);
+        leader.take_notes_of(&mut member);
+        leader.commit();
+        assert_eq!([&first, &bump].map(|tx| leader.state(tx).is_some()), [!pays, pays]);
+    }
+}
+
+#[test]
 fn a_ladder_that_was_abandoned_is_a_new_wish() {
     for is_at_once in [false, true] {
         for mut rig in lone_and_leader() {
