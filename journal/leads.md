@@ -15,6 +15,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - `a_block_is_not_denied_while_its_only_holder_is_still_on_it_or_down` failed three times on busy cores, twice with the feed. In the one that was read, the killed holder came back without its losing block. f7429a71 lost its tip in 6 of 8 kills right after a block, so the kill probably came before the write.
 - The control of `limit_builder_that_was_long_down_needs_a_named_peer` was not ready after a short stop, once, on overloaded cores.
 - In [the hostile runs with probes](questions-and-revivals.md), relays read 4.6 bytes for each byte of traffic, against 3.4 in one run of f7429a71.
+- [Ten checks are looser](reviewing-the-checks.md#the-review-from-f7429a71-on) than they were or should be.
 
 ## Read only
 

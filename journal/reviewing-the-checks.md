@@ -136,3 +136,24 @@ its word only for what it then calls superseded, as it always did for a write th
 A separate model review read both. **Random ids (30d5c34) are right for the index, but the ledger has the same hole:** nothing needs ids to be small or ordered, and old directories open, yet if the disk gives back
 a dropped commit's ledger page in place of its rival's of the same length, a confirmed transaction is not found and no damage is reported (`cargo test -p ferro-store dropped_commit -- --ignored` fails).
 **The fuzzer's limit of 32 MiB (9bfe2af) was looser than the documents**, because its node is a builder and reads 240,001,024 bytes, so 3a860f7 skips only what is longer, as both findings were.
+
+## The review from f7429a71 on
+
+A separate model review read every changed check up to dd7a0be2. The models' new rules for repeats, both excuses of `crowds`, the cases of genesis coins and the copied cases were as strict as before.
+
+Two were made strict again. `tools/storms` listed the census as expected to fail, which would have excused a collapse too, so it now fails. And the histories' checker skipped a waiting package's refusal after a climb.
+
+These are still looser, worst first.
+
+| Check | What could pass | The cure |
+|---|---|---|
+| `histories/ladder_checks.py`, `allowed` | Seed 920005's real climb to the top. A side rival's allowance counts a rung that was never shown. | Count only rungs seen before the rival. |
+| `member_that_awaits_its_upgrade_pays_no_bumped_ladder` | Nearly anything, since an old member can reach no upgraded builder. | Assert at that member that the ladder has ended. |
+| `arming/restoring/model.rs`, `without_history` | A repeat after a loss that ends a record, even once its first call is restored. That covers [an open bug](bugs/repeat-after-a-loss-ends-a-restored-bump.md). | Allow it only until the restore, and name the bug. |
+| `histories/truth.py`, `may_rest` | A ladder that never climbs, and was first sent after its parents confirmed. | Ask whether they came unconfirmed. |
+| The same, `is_behind_a_ladder` | A ladder that all builders lack, when one refuses it. | Excuse only those that refuse. |
+| The same, `is_surely_superseded` | A bump that ends nothing, after it was abandoned and sent again. | Ignore calls from before an abandonment. |
+| The tower's model, `armings.rs` | A firing on a parent that the node wrongly shows. | Require a live record of the model to have it. |
+| `a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all` | About 500 ms after the fallback, where it allowed 250. | Restore the 250 ms. |
+| `batch_model.py`, `one_batch_fails` | A stale -28 as a clear answer. | Reject it there. |
+| The same, `are_alike` | That answer as any error but -20. | Require a real refusal. |

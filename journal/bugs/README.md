@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-710 of 734 are fixed, and 13 are physical limits.
+711 of 735 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -351,6 +351,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [outage-shortens-a-ladders-hold](outage-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |
 | [paging-skips-across-nodes](paging-skips-across-nodes.md) | 2 | wrong answer | fixed |
+| [parked-bump-need-not-pay-for-its-relay](parked-bump-need-not-pay-for-its-relay.md) | 2 | wrong answer | fixed |
 | [parked-repeat-need-not-pay](parked-repeat-need-not-pay.md) | 2 | wrong answer | fixed |
 | [paused-gateway-forgets-hearsay](paused-gateway-forgets-hearsay.md) | 2 | wrong answer | fixed |
 | [peerless-node-overrules-a-status](peerless-node-overrules-a-status.md) | 2 | wrong answer | fixed |

@@ -242,6 +242,8 @@ class PackageChecks(Truth):
                     truth = None
                     self.check("P2 a healed node answers", status or reply.get("error", {}).get("code") == -5, node, say)
                     if status and status["state"] in ("pooled", "waiting", "confirmed") and node not in RIVALS:
+                        if status["state"] == "waiting":
+                            self.check("S3 a waiting package has a refusal", "refusal" in status, txid, say)
                         if any(e["txids"] == status["txids"] for e in climbs):
                             continue
                         truth = [b for b in BUILDERS if all(t in chain or t in pools[b] for t in status["txids"])]
@@ -249,8 +251,6 @@ class PackageChecks(Truth):
                         if status["builders"]["asked"] or not self.waits_for_a_beaten_parent(node, status, chain, at):
                             self.check("D2 holding is true", status["builders"]["holding"] == len(truth), status["txids"][-1], say)
                         self.check("D2 a refusing builder does not hold it", not set(refusing) & set(truth), status["txids"][-1], say)
-                        if status["state"] == "waiting":
-                            self.check("S3 a waiting package has a refusal", "refusal" in status, txid, say)
                         if status["state"] == "pooled":
                             self.check("D2 every builder holds or refuses", len(refusing) + status["builders"]["holding"] == 3, status["txids"][-1], say)
             for txid, reply in looks["g0"]["statuses"].items():
