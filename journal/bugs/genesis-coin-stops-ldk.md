@@ -37,3 +37,5 @@ No transaction has that txid, so a wallet that checks it is stopped by any genes
 A network with few coins has no room for `ferro attack` or a long `ferro load`.
 
 The server keeps the stand-in's 8 MB of hex once it has been asked for, and a wallet fetches that once for each of its starts. At first each reply had its own copies, and 80 connections that did not read took the server to 1.5 GB. They now share one.
+
+The tests of ldk-node made their full block from 180,000 genesis coins, and five of them failed on such a network. That block now splits a hundred coins first, and has as many transactions as before.

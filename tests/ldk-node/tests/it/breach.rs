@@ -30,15 +30,21 @@ const REPAID_SAT: u64 = 400_000;
 const ALL_FEES_SAT: u64 = 30_000;
 const ANCHOR_COINS: f64 = 330e-8;
 
-/// The block but for its coinbase and the cheat, in hex. Each pays two scripts of its own.
+/// The block but for its coinbase and the cheat, in hex. All but the first hundred pay two scripts of their own.
 static OTHERS: LazyLock<Vec<String>> = LazyLock::new(|| {
     let script =
         |number: u32| Script::new(&[&[0x00, 0x14][..], &number.to_le_bytes(), &[0; 16]].concat());
-    let payment = |coin| {
-        let builder = TxBuilder::new([Utxo::genesis(1_000 + coin)]).fee_sat(300);
-        builder.script(script(2 * coin)).pay(20_000, script(2 * coin + 1)).build()
+    let payment = |(coin, number): (Utxo, u32)| {
+        let builder = TxBuilder::new([coin]).fee_sat(300);
+        builder.script(script(2 * number)).pay(20_000, script(2 * number + 1)).build()
     };
-    (2..BLOCK_TXS).map(|coin| payment(coin).bytes().to_lower_hex_string()).collect()
+    // The network has fewer genesis coins than the block has transactions, and the last are the faucet's.
+    let split = |coin| TxBuilder::new([Utxo::genesis(coin)]).outputs(1_000).fee_sat(50_000).build();
+    let splits = Vec::from_iter((1_000..1_100).map(split));
+    let made = splits.iter().flat_map(|tx| (0..1_000).map(move |vout| Utxo::of(tx, vout)));
+    let payments = (1_100..96_000).map(Utxo::genesis).chain(made).zip(0..).map(payment);
+    let txs = splits.iter().cloned().chain(payments).take(BLOCK_TXS as usize - 2);
+    txs.map(|tx| tx.bytes().to_lower_hex_string()).collect()
 });
 
 #[test]
