@@ -47,8 +47,23 @@ Such an offer goes on for up to five minutes, as every offer to builders on anot
 - **The longest slices** are the switch, at 10 to 40 ms of CPU, and one of up to 110 ms in the chain's class. By the clock, the saved packages had the longest ones there.
 - **A full block** takes its builder 0.25 s from the start of assembly: 0.04 s to hash and sign, 0.1 s to write, and 0.1 s to validate. All three are jobs, and no slice meanwhile took over 25 ms. The call's time before assembly was not traced.
 
+## Against f7429a71
+
+`ferro bench --hostile` ran alternately on 32 cores, without probes. 2398c24b has the questions' class and [the new retries](retries.md), and no early offers. Each cell is the worst class's p99 in seconds: by courier, without one, and by `sendrawtransaction`.
+
+| Seed | Program | Without `revived` | `revived` | Gates | Wait for the host, s |
+|---|---|---|---|---|--:|
+| 9301 | f7429a71 | 4.86, 4.96, 6.00 | | 4 of 854 ordinary payments late | 506 |
+| 9301 | 2398c24b | 0.58, 0.77, 0.95 | 2.36, 3.52, 3.87 | passed | 236 |
+| 9302 | f7429a71 | 0.57, 0.60, 1.06 | | passed | 15 |
+| 9302 | 2398c24b | 0.84, 1.16, 4.32 | 4.14, 2.88, 4.44 | **17 of 781 ordinary payments late** | 37 |
+| 9303 | f7429a71 | 8.53, never, 9.50 | | 4 rescues and 34 payments late, 2 deadlines missed, tips disagreed | 116 |
+| 9303 | 2398c24b | 0.37, 0.53, 0.71 | 2.85, 2.17, 2.59 | passed | 21 |
+
+The host was too unsteady for these to show a gain. The new program's failure is not traced, and its logs were not kept. Its wait for the host was short, so that is no explanation. In that run `revived` also took 10 to 11.5 s from the order to reorganize.
+
 ## What is left
 
 - Make an abandonment recall an early offer.
 - Run the simulator's tests to their end with the early offers. Eight of 23 passed, and 14 had not finished. `a_group_answers_as_one_node_while_its_members_fail` failed, as it did without the changes. The tests of `node`, `saved`, `relay`, `transport` and `daemon` passed.
-- Time them alternately with f7429a71, without probes. No run has met the goal of 0.35 s with `revived` counted, and a switch of 20,000 transactions has not been timed.
+- Trace the late payments of seed 9302. No run has met the goal of 0.35 s with `revived` counted, and a switch of 20,000 transactions has not been timed.
