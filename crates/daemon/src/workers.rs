@@ -14,6 +14,8 @@ const MAX_BACKGROUND_WORKERS: usize = 2;
 const MAX_UPKEEP_WORKERS: usize = 2;
 /// Where cores are short, these get a tenth of a main loop's share, so that all tips move first.
 const BACKGROUND_NICENESS: u8 = 10;
+/// Fifty neighbours that verify a herd then weigh about as much as six threads of the operator that is sending it.
+const SHARED_HOST_NICENESS: u8 = 10;
 
 /// The main loop cannot keep more busy.
 const MAX_VERIFYING_THREADS: usize = 16;
@@ -23,6 +25,7 @@ pub(crate) struct Workers {
     pub(crate) main: Runtime,
     urgent: Runtime,
     short: Runtime,
+    gossip: Runtime,
     overdue: Runtime,
     background: Runtime,
     /// Dropping a runtime waits for its jobs.
@@ -30,7 +33,7 @@ pub(crate) struct Workers {
 }
 
 impl Workers {
-    pub(crate) fn new(niceness: u8) -> io::Result<Self> {
+    pub(crate) fn new(niceness: u8, gossip_verifiers: u8) -> io::Result<Self> {
         let threads = |name: &str, count, niceness| {
             let mut builder = Builder::new_current_thread();
             builder.thread_name(name).max_blocking_threads(count);
@@ -38,10 +41,12 @@ impl Workers {
             builder
         };
         let lowest = niceness.max(BACKGROUND_NICENESS);
+        let gossip_niceness = if gossip_verifiers > 0 { SHARED_HOST_NICENESS } else { 0 };
         Ok(Self {
             main: threads("worker", MAX_WORKERS, niceness).enable_all().build()?,
             urgent: threads("urgent", verifying_threads(), 0).build()?,
             short: threads("verifier", verifying_threads(), 0).build()?,
+            gossip: threads("gossip", gossip_threads(gossip_verifiers), gossip_niceness).build()?,
             overdue: threads("overdue", MAX_WORKERS, 0).build()?,
             background: threads("background", MAX_BACKGROUND_WORKERS, lowest).build()?,
             upkeep: ManuallyDrop::new(threads("upkeep", MAX_UPKEEP_WORKERS, lowest).build()?),
@@ -52,6 +57,7 @@ impl Workers {
         let runtime = match urgency {
             Urgency::Urgent => &self.urgent,
             Urgency::Short => &self.short,
+            Urgency::Gossip => &self.gossip,
             Urgency::NextBlock | Urgency::Overdue => &self.overdue,
             Urgency::Usual => &self.main,
             Urgency::Background => &self.background,
@@ -65,6 +71,11 @@ impl Workers {
 pub(crate) fn verifying_threads() -> usize {
     let cores = thread::available_parallelism().map_or(1, usize::from);
     (cores - usize::from(cores > 4)).min(MAX_VERIFYING_THREADS)
+}
+
+/// What the setting `gossip_verifiers` comes to.
+pub(crate) fn gossip_threads(setting: u8) -> usize {
+    if setting == 0 { verifying_threads() } else { verifying_threads().min(setting.into()) }
 }
 
 /// Lowers the calling thread's priority. Only Linux keeps one for each thread.

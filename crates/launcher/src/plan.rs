@@ -273,6 +273,9 @@ impl Plan {
             let name = node_name(node.index, node.builder);
             let settings = if node.builder { &self.builder_settings } else { &self.relay_settings };
             let mut settings = settings.clone();
+            if !node.builder && self.hosts[node.host].nodes() > 1 {
+                settings.entry("gossip_verifiers").or_insert(1.into());
+            }
             if self.lacks_courier(node.index) {
                 Override::new("courier.enabled", false).apply(&mut settings)?;
             }
@@ -391,6 +394,8 @@ mod tests {
         assert_eq!(builder.id(), original.network_file().builders[1].id);
         let has_courier = |name| second.config(name).unwrap().node.courier.enabled;
         assert_eq!(["relay-4", "relay-5"].map(has_courier), [true, false]);
+        let verifiers = |name| second.config(name).unwrap().node.gossip_verifiers;
+        assert_eq!(["builder-1", "relay-4"].map(verifiers), [0, 1]);
     }
 
     #[test]

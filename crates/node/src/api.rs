@@ -243,8 +243,10 @@ impl Job {
 pub enum Urgency {
     /// A rescue may, so it must not queue behind other jobs. Such jobs are short.
     Urgent,
-    /// Gossip does, so it must not queue behind long jobs.
+    /// Another node's payment or repeat does, so it must not queue behind long jobs.
     Short,
+    /// Only gossip does. Such jobs are short too, but a herd brings every node hundreds of them at once.
+    Gossip,
     /// The only block that the node lacks does. That is little work, which would take many times as long if it gave way.
     NextBlock,
     /// A tip that is already late does, so it must not give way to the main loop or to other programs.

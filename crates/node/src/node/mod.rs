@@ -291,6 +291,7 @@ impl Node {
             self.chain.tree()[self.chain.best_header()].parent() == self.chain.tip_id();
         match job {
             Job::Verify(job) if job.is_urgent() => Urgency::Urgent,
+            Job::Verify(job) if job.is_gossip() => Urgency::Gossip,
             Job::Verify(job) if job.is_light() => Urgency::Short,
             Job::Snapshot(job) if !job.is_short() => Urgency::Upkeep,
             Job::Chain(job) if job.can_wait() && !self.is_builder() => Urgency::Background,

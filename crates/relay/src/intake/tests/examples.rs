@@ -80,6 +80,31 @@ fn the_nodes_own_check_goes_before_everything_queued() {
 }
 
 #[test]
+fn gossip_that_waits_for_its_one_thread_holds_back_nothing_that_is_carried() {
+    let mut rig = Rig::new();
+    rig.intake.set_gossip_threads(1);
+    let peer = rig.open(Purpose::Gossip);
+    (10..3_000).for_each(|coin| _ = rig.submit(peer, &[spend([coin]).fee_sat(900).build()], 0));
+    (0..3 * MAX_LIGHT_JOBS).for_each(|_| _ = rig.slice());
+    let stuck = Vec::from_iter(std::iter::from_fn(|| rig.intake.poll_job()));
+    assert!(stuck.len() == 4 && stuck.iter().all(SignatureJob::is_gossip));
+
+    let Origin::Gossip(link) = peer else { unreachable!() };
+    let payments = Vec::from_iter((3_000..3_300).map(|coin| spend([coin]).fee_sat(900).build()));
+    for payment in payments.chunks(1) {
+        rig.submit(Origin::Carried(link, Cargo::Payment), payment, 0);
+    }
+    rig.submit(Origin::Carried(link, Cargo::Package), &rescue(0), 0);
+    rig.settle();
+    assert!(rig.holds(&payments) && rig.holds(&rescue(0)));
+    assert_eq!(rig.pool.len(), 302);
+
+    stuck.into_iter().for_each(|job| _ = rig.finish(job));
+    rig.settle();
+    assert_eq!(rig.pool.len(), 302 + 2_990);
+}
+
+#[test]
 fn many_local_checks_fill_whole_jobs_for_every_thread() {
     let mut rig = Rig::new();
     rig.intake.set_threads(8);
