@@ -1,7 +1,7 @@
 //! An encrypted byte stream: Noise records, each a big-endian `u16` length and that many bytes.
 //!
 //! A call does a bounded amount of work whatever the records hold. All links of a thread share the
-//! buffers that records are opened and sealed in, so a link owns memory only for a record that is
+//! buffer that records are opened and sealed in, so a link owns memory only for a record that is
 //! half read or half written, and that memory is counted.
 
 use std::cell::RefCell;
@@ -10,33 +10,46 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use futures::{AsyncRead, AsyncWrite};
-use snow::TransportState;
 
+use crate::cipher::{RecordKey, TAG_BYTES};
 use crate::frames::Frames;
 use crate::socket::Socket;
 
 const PREFIX_BYTES: usize = size_of::<u16>();
 const MAX_RECORD_BYTES: usize = PREFIX_BYTES + u16::MAX as usize;
+/// The most that one record holds, which its reader must have whole before it can use any.
+pub(crate) const RECORD_BYTES: usize = 14 * 1024;
+/// A system call, and a packet on a path that takes large ones, cost more than sealing these.
+const RECORDS_PER_WRITE: usize = 4;
 
 thread_local! {
-    /// Room for one record, sealed and plain.
-    static SCRATCH: RefCell<[Vec<u8>; 2]> = RefCell::new([0; 2].map(|_| vec![0; MAX_RECORD_BYTES]));
+    /// Room for the longest record, or for the records of one write.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_RECORD_BYTES]);
 }
 
 pub(crate) struct Channel {
     socket: Box<dyn Socket>,
-    noise: TransportState,
+    sealing: RecordKey,
+    opening: RecordKey,
     /// Whether this end sends transactions in their compact form.
     pub(crate) is_compact: bool,
     /// The start of a record whose end has not arrived.
     unopened: Frames,
-    /// The end of a record that the socket has not taken yet.
+    /// The end of a write that the socket has not taken yet.
     unsent: Frames,
+    /// Whether the socket has refused bytes since there was last nothing to send. What is sealed can no longer be
+    /// overtaken, so a slow path gets one record at a time.
+    is_congested: bool,
 }
 
 impl Channel {
-    pub(crate) fn new(socket: Box<dyn Socket>, noise: TransportState, is_compact: bool) -> Self {
-        Self { socket, noise, is_compact, unopened: Frames::default(), unsent: Frames::default() }
+    pub(crate) fn new(
+        socket: Box<dyn Socket>,
+        [sealing, opening]: [RecordKey; 2],
+        is_compact: bool,
+    ) -> Self {
+        let (unopened, unsent) = Default::default();
+        Self { socket, sealing, opening, is_compact, unopened, unsent, is_congested: false }
     }
 
     /// Reads from the socket once, and shows `take` what is in each record that is then whole. It
@@ -47,7 +60,7 @@ impl Channel {
         limit_bytes: usize,
         mut take: impl FnMut(&[u8]),
     ) -> Poll<io::Result<()>> {
-        SCRATCH.with_borrow_mut(|[sealed, plain]| {
+        SCRATCH.with_borrow_mut(|sealed| {
             let start = self.unopened.waiting();
             let missing = record_len(start).map_or(0, |len| len - start.len());
             let room = &mut sealed[..limit_bytes.max(missing)];
@@ -55,36 +68,48 @@ impl Channel {
             if len == 0 {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
             }
-            let mut open = |bytes: &[u8]| open_records(&mut self.noise, bytes, plain, &mut take);
+            let (key, read) = (&mut self.opening, &mut sealed[..len]);
             if start.is_empty() {
-                self.unopened.extend(&sealed[open(&sealed[..len])?..len]);
+                let opened = open_records(key, read, &mut take)?;
+                self.unopened.extend(&read[opened..]);
             } else {
-                self.unopened.extend(&sealed[..len]);
-                let opened = open(self.unopened.waiting())?;
+                self.unopened.extend(read);
+                let opened = open_records(key, self.unopened.waiting_mut(), &mut take)?;
                 self.unopened.consume(opened);
             }
             Poll::Ready(Ok(()))
         })
     }
 
-    /// Seals what `fill` writes as one record, and offers it to the socket. Call it only when
-    /// [`poll_flush`](Self::poll_flush) is ready.
+    /// Has `fill` write a few records, until it has nothing, and offers them to the socket. Returns whether there were
+    /// any. Call it only when [`poll_flush`](Self::poll_flush) is ready.
     pub(crate) fn write(
         &mut self,
         cx: &mut Context<'_>,
-        fill: impl FnOnce(&mut [u8]) -> usize,
-    ) -> io::Result<()> {
-        SCRATCH.with_borrow_mut(|[sealed, plain]| {
-            let len = fill(plain);
-            let (prefix, body) = sealed.split_at_mut(PREFIX_BYTES);
-            let len = self.noise.write_message(&plain[..len], body).map_err(invalid)?;
-            prefix.copy_from_slice(&(len as u16).to_be_bytes());
-            let record = &sealed[..PREFIX_BYTES + len];
-            let written = Pin::new(&mut self.socket).poll_write(cx, record);
-            // After a failure the record stays too, so that the next flush reports it again.
+        mut fill: impl FnMut(&mut [u8]) -> usize,
+    ) -> bool {
+        SCRATCH.with_borrow_mut(|sealed| {
+            let mut end = 0;
+            for _ in 0..if self.is_congested { 1 } else { RECORDS_PER_WRITE } {
+                let (prefix, body) = sealed[end..].split_at_mut(PREFIX_BYTES);
+                let len = match fill(&mut body[..RECORD_BYTES]) {
+                    0 => break,
+                    len => len + TAG_BYTES,
+                };
+                self.sealing.seal(&mut body[..len]);
+                prefix.copy_from_slice(&(len as u16).to_be_bytes());
+                end += PREFIX_BYTES + len;
+            }
+            if end == 0 {
+                self.is_congested = false;
+                return false;
+            }
+            let written = Pin::new(&mut self.socket).poll_write(cx, &sealed[..end]);
+            // After a failure the records stay too, so that the next flush reports it again.
             let taken = if let Poll::Ready(Ok(len)) = written { len } else { 0 };
-            self.unsent.extend(&record[taken..]);
-            Ok(())
+            self.unsent.extend(&sealed[taken..end]);
+            self.is_congested |= taken < end;
+            true
         })
     }
 
@@ -109,26 +134,20 @@ impl Channel {
 
 /// Opens the whole records at the start of `bytes`, and returns their length.
 fn open_records(
-    noise: &mut TransportState,
-    bytes: &[u8],
-    plain: &mut [u8],
+    key: &mut RecordKey,
+    bytes: &mut [u8],
     take: &mut impl FnMut(&[u8]),
 ) -> io::Result<usize> {
-    let mut rest = bytes;
-    while let Some(record) = record_len(rest).and_then(|len| rest.split_off(..len)) {
-        let len = noise.read_message(&record[PREFIX_BYTES..], plain).map_err(invalid)?;
-        take(&plain[..len]);
+    let (len, mut rest) = (bytes.len(), bytes);
+    while let Some(record) = record_len(rest).and_then(|len| rest.split_off_mut(..len)) {
+        take(key.open(&mut record[PREFIX_BYTES..])?);
     }
-    Ok(bytes.len() - rest.len())
+    Ok(len - rest.len())
 }
 
 /// The length of the record that `bytes` start with, its prefix included.
 fn record_len(bytes: &[u8]) -> Option<usize> {
     Some(PREFIX_BYTES + usize::from(u16::from_be_bytes(*bytes.first_chunk()?)))
-}
-
-fn invalid(error: snow::Error) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, error)
 }
 
 #[cfg(test)]
@@ -141,28 +160,85 @@ mod tests {
 
     use super::*;
     use crate::Identity;
+    use crate::cipher::Cipher;
     use crate::noise::{Credentials, Opening};
+    use crate::pass::PassMaker;
     use crate::socket::prepare;
 
     async fn pair() -> (Channel, Channel) {
+        pair_of([Cipher::of_this_host(); 2], None).await
+    }
+
+    async fn pair_of(ciphers: [Cipher; 2], passes: Option<&PassMaker>) -> (Channel, Channel) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let dialled = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let [ours, theirs] = [dialled, listener.accept().await.unwrap().0]
             .map(|stream| prepare(stream, Default::default(), Duration::ZERO).unwrap());
         let identity = Identity::from_secret([1; 32]);
-        let credentials = Credentials::new(&identity, true);
+        let [dialler, listener] = ciphers.map(|cipher| Credentials::new(&identity, cipher, true));
         let respond = async |mut socket| {
             let opening = Opening::receive(&mut socket).await?;
-            credentials.respond(socket, opening).await
+            listener.respond(socket, opening).await
         };
-        let (a, b) = tokio::join!(credentials.initiate(ours, identity.id(), None), respond(theirs));
-        (a.unwrap().1, b.unwrap().1)
+        let (a, b) = tokio::join!(dialler.initiate(ours, identity.id(), passes), respond(theirs));
+        let (caller, channel) = b.unwrap();
+        assert_eq!(caller.pass_key.is_some(), passes.is_some());
+        (a.unwrap().1, channel)
     }
 
     fn seal(channel: &mut Channel, plain: &[u8]) -> Vec<u8> {
-        let mut record = vec![0; plain.len() + 16];
-        let len = channel.noise.write_message(plain, &mut record).unwrap();
-        [&(len as u16).to_be_bytes(), &record[..]].concat()
+        let mut record = [plain, &[0; TAG_BYTES]].concat();
+        channel.sealing.seal(&mut record);
+        [&(record.len() as u16).to_be_bytes(), &record[..]].concat()
+    }
+
+    #[tokio::test]
+    async fn a_link_uses_aes_only_if_both_ends_want_it() {
+        use Cipher::{AesGcm, ChaChaPoly};
+        let builder = Identity::from_secret([1; 32]).id();
+        let makers = PassMaker::for_builders(&[builder]);
+        for passes in [None, Some(&*makers[&builder])] {
+            for (wanted, agreed) in [
+                ([AesGcm, AesGcm], AesGcm),
+                ([AesGcm, ChaChaPoly], ChaChaPoly),
+                ([ChaChaPoly, AesGcm], ChaChaPoly),
+                ([ChaChaPoly, ChaChaPoly], ChaChaPoly),
+            ] {
+                let mut ends = <[Channel; 2]>::from(pair_of(wanted, passes).await);
+                for _ in 0..2 {
+                    let [from, to] = &mut ends;
+                    assert_eq!(from.sealing.cipher, agreed);
+                    let mut record = seal(from, b"a package");
+                    assert_eq!(to.opening.open(&mut record[PREFIX_BYTES..]).unwrap(), b"a package");
+                    ends.reverse();
+                }
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_path_that_refuses_bytes_gets_one_record_at_a_time_until_it_has_caught_up() {
+        let (mut sender, mut node) = pair().await;
+        let write = async |sender: &mut Channel, len| {
+            let mut records = 0;
+            let mut fill = |_: &mut [u8]| {
+                records += 1;
+                len
+            };
+            poll_fn(|cx| Poll::Ready(sender.write(cx, &mut fill))).await;
+            records
+        };
+        while sender.allocated_bytes() == 0 {
+            assert_eq!(write(&mut sender, RECORD_BYTES).await, RECORDS_PER_WRITE);
+        }
+        for (len, records) in [(RECORD_BYTES, 1), (0, 1), (1, RECORDS_PER_WRITE)] {
+            let flush = |cx: &mut Context<'_>| {
+                while node.poll_read(cx, RECORD_BYTES, |_| {}).is_ready() {}
+                sender.poll_flush(cx)
+            };
+            poll_fn(flush).await.unwrap();
+            assert_eq!(write(&mut sender, len).await, records);
+        }
     }
 
     #[tokio::test]

@@ -3,6 +3,7 @@
 //! The dialling end delays both directions, because only it knows whom it is talking to before the
 //! handshake. The delay sits below Noise, so the handshake and the hang-up are delayed as well.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
@@ -15,7 +16,10 @@ use tokio::time::{Instant, Sleep, sleep_until};
 /// Bytes on their way in one direction, like a TCP window: 100 Mbit/s over the longest path.
 const IN_FLIGHT_BYTES: usize = 2 * 1024 * 1024;
 
-const READ_BYTES: usize = 8 * 1024;
+thread_local! {
+    /// Room for all of a peer's write, so that pretending adds no system calls.
+    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; 64 * 1024]);
+}
 
 /// A socket whose bytes take a fixed extra time each way. They move whenever it is polled.
 pub(crate) struct Delayed<S> {
@@ -42,10 +46,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Delayed<S> {
     }
 
     /// Starts everything that the socket has on its way in.
-    fn collect(&mut self, cx: &mut Context<'_>) {
-        let mut buffer = [0; READ_BYTES];
+    fn collect(&mut self, cx: &mut Context<'_>, buffer: &mut [u8]) {
         while !self.ended && !self.incoming.is_full() {
-            let Poll::Ready(read) = Pin::new(&mut self.socket).poll_read(cx, &mut buffer) else {
+            let Poll::Ready(read) = Pin::new(&mut self.socket).poll_read(cx, buffer) else {
                 return;
             };
             let len = read.unwrap_or(0);
@@ -64,7 +67,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for Delayed<S> {
         let this = self.get_mut();
         // A handshake flushes once and then only reads. A failure shows at the next flush.
         let _ = this.poll_deliver(cx);
-        this.collect(cx);
+        SCRATCH.with_borrow_mut(|buffer| this.collect(cx, buffer));
         let due = ready!(this.incoming.poll_due(cx));
         let len = due.len().min(bytes.len());
         bytes[..len].copy_from_slice(&due[..len]);
@@ -128,7 +131,9 @@ impl Line {
 
     fn push(&mut self, bytes: &[u8]) {
         self.bytes += bytes.len();
-        self.packets.push_back((Instant::now() + self.delay, bytes.to_vec()));
+        let mut packet = Vec::with_capacity(bytes.len().next_power_of_two());
+        packet.extend_from_slice(bytes);
+        self.packets.push_back((Instant::now() + self.delay, packet));
     }
 
     /// The rest of the first packet, once it has arrived.

@@ -5,6 +5,8 @@ use ferro_wire::{MAX_MESSAGE_BYTES, Message, WireError};
 const PREFIX_BYTES: usize = size_of::<u32>();
 /// The room that a frame starts with, which holds a tick's offers without growing.
 const FIRST_BYTES: usize = 512;
+/// Beyond this, room is a power of two. The allocator keeps megabytes for each large size that it is asked for.
+const LARGE_BYTES: usize = 16 * 1024;
 
 /// Bytes in order, which own no memory while there are none.
 #[derive(Debug, Default)]
@@ -45,11 +47,19 @@ impl Frames {
     }
 
     pub(crate) fn extend(&mut self, bytes: &[u8]) {
+        let len = self.bytes.len() + bytes.len();
+        if len > self.bytes.capacity().max(LARGE_BYTES) {
+            self.bytes.reserve_exact(len.next_power_of_two() - self.bytes.len());
+        }
         self.bytes.extend_from_slice(bytes);
     }
 
     pub(crate) fn waiting(&self) -> &[u8] {
         &self.bytes[self.taken..]
+    }
+
+    pub(crate) fn waiting_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes[self.taken..]
     }
 
     /// The memory behind those bytes, with what was consumed before them and the room to grow. It
@@ -61,7 +71,8 @@ impl Frames {
     pub(crate) fn consume(&mut self, len: usize) {
         self.taken += len;
         if self.taken >= self.bytes.len() - self.taken {
-            *self = Self { bytes: self.waiting().to_vec(), taken: 0 };
+            let old = std::mem::take(self);
+            self.extend(old.waiting());
         }
     }
 }

@@ -15,6 +15,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, sleep};
 
 use crate::channel::Channel;
+use crate::cipher::Cipher;
 use crate::noise::{Credentials, Opening, Remote};
 use crate::pass::{Pass, PassMaker};
 use crate::socket::{self, Meter};
@@ -41,7 +42,8 @@ pub(crate) struct Handshaker {
 
 impl Handshaker {
     pub(crate) fn new(identity: &Identity, config: &Config) -> Self {
-        let credentials = Arc::new(Credentials::new(identity, config.compact));
+        let credentials =
+            Arc::new(Credentials::new(identity, Cipher::of_this_host(), config.compact));
         Self {
             credentials,
             source: config.source,

@@ -13,10 +13,8 @@ use crate::backlog::Backlog;
 use crate::channel::Channel;
 use crate::frames::Frames;
 
-/// The most that is encrypted and written at once.
-const RECORD_BYTES: usize = 16 * 1024;
-/// Records written in one turn. Stops a fast reader with a long backlog from keeping the thread.
-const RECORDS_PER_TURN: usize = 4;
+/// Stops a fast reader with a long backlog from keeping the thread.
+const WRITES_PER_TURN: usize = 4;
 const HEADER_BYTES: usize = size_of::<u16>();
 /// The header's two top bits name the lane, and the rest is the length.
 const LANE_SHIFT: u32 = 14;
@@ -75,13 +73,12 @@ impl Lanes {
 
     /// Writes some of what is queued, lane by lane. Ready once all of it is in the socket.
     pub(crate) fn poll_send(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        for _ in 0..RECORDS_PER_TURN {
-            // The next record is chosen only when this one is gone, so that it can be an urgent one.
+        for _ in 0..WRITES_PER_TURN {
+            // The next records are chosen only when these are gone, so that they can be urgent ones.
             ready!(self.channel.poll_flush(cx))?;
-            if self.outgoing.iter().all(|backlog| backlog.len() == 0) {
+            if !self.channel.write(cx, |record| fill_record(&mut self.outgoing, record)) {
                 return Poll::Ready(Ok(()));
             }
-            self.channel.write(cx, |record| fill_record(&mut self.outgoing, record))?;
         }
         cx.waker().wake_by_ref();
         Poll::Pending
@@ -126,7 +123,7 @@ impl Lanes {
 fn fill_record(lanes: &mut [Backlog; LANES], record: &mut [u8]) -> usize {
     let mut end = 0;
     for (lane, backlog) in Lane::ALL.into_iter().zip(lanes) {
-        let len = backlog.len().min(RECORD_BYTES.saturating_sub(end + HEADER_BYTES));
+        let len = backlog.len().min(record.len().saturating_sub(end + HEADER_BYTES));
         if len > 0 {
             let (header, body) = record[end..].split_at_mut(HEADER_BYTES);
             let name = BY_NAME.iter().position(|named| *named == lane).expect("each has one");
@@ -168,6 +165,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+    use crate::channel::RECORD_BYTES;
 
     #[test]
     fn each_lane_gets_its_own_bytes_however_the_channel_is_cut() {

@@ -7,7 +7,7 @@
 //! 1. a TCP socket that counts its bytes (`socket`) and can pretend to be far away (`delay`,
 //!    [`Region`]);
 //! 2. a Noise handshake, which proves each end's [`Identity`] (`handshake`, `noise`), and
-//!    then encrypted records (`channel`);
+//!    then encrypted records (`channel`, `cipher`);
 //! 3. two lanes, so that the contents of a block never hold up a package (`lanes`);
 //! 4. length-prefixed messages in each lane (`frames`).
 //!
@@ -26,6 +26,7 @@ mod account;
 mod backlog;
 mod callers;
 mod channel;
+mod cipher;
 mod config;
 mod credit;
 mod delay;

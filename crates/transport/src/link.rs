@@ -26,7 +26,7 @@ const LINGER: Duration = Duration::from_secs(1);
 
 /// What is read in one turn. What has been read waits in memory for the link's next turns, so
 /// thousands of strangers read less.
-const READ_BYTES: usize = 17 * 1024;
+const READ_BYTES: usize = 57 * 1024;
 const STRANGER_READ_BYTES: usize = 2 * 1024;
 
 /// An honest caller's handshake takes four turns. Stops one that is sent a byte at a time.

@@ -1,5 +1,6 @@
 //! The Noise handshake: `XX`, in which each end signs its static key with its identity.
 //!
+//! Its last two messages also agree on the records' cipher, under encryption, so that nobody between can choose it.
 //! `snow` does the cryptography. Reading is done here, so that no message is longer than an honest
 //! one, and nothing is computed or allocated for a caller until its first message is whole.
 
@@ -8,11 +9,12 @@ use ferro_wire::{NodeId, Reader};
 use futures::{AsyncReadExt, AsyncWriteExt};
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, RingResolver};
-use snow::types::{Cipher, Dh, Hash, Random};
+use snow::types::{Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 use x25519_dalek::StaticSecret;
 
 use crate::channel::Channel;
+use crate::cipher::{Cipher, RecordKey};
 use crate::pass::{Pass, PassKey, PassMaker};
 use crate::socket::Socket;
 use crate::{Identity, LinkError};
@@ -24,12 +26,17 @@ const SIGNATURE_DOMAIN: &[u8] = b"ferro static key:";
 /// The longest honest message has 200 bytes. Stops a stranger from holding a buffer of 64 KiB.
 const MAX_MESSAGE_BYTES: usize = 512;
 const KEY_BYTES: usize = 32;
+/// Ends the listener's payload if it offers AES-GCM, and then the dialler's if that takes it. No other payload has an
+/// odd length.
+const AES_MARK: u8 = 1;
 
 /// A node's static key, and the proof that it belongs to the node's identity.
 pub(crate) struct Credentials {
     key: X25519,
     /// The identity, and its signature over the static key.
     proof: Vec<u8>,
+    /// The one that it wants.
+    cipher: Cipher,
     sends_compact: bool,
 }
 
@@ -55,12 +62,12 @@ impl Opening {
 }
 
 impl Credentials {
-    pub(crate) fn new(identity: &Identity, sends_compact: bool) -> Self {
+    pub(crate) fn new(identity: &Identity, cipher: Cipher, sends_compact: bool) -> Self {
         let (mut secret, mut key) = ([0; KEY_BYTES], X25519::default());
         getrandom::fill(&mut secret).expect("the system has randomness");
         key.set(&secret);
         let signature = identity.sign(&[SIGNATURE_DOMAIN, key.pubkey()].concat());
-        Self { key, proof: [&identity.id().0[..], &signature].concat(), sends_compact }
+        Self { key, proof: [&identity.id().0[..], &signature].concat(), cipher, sends_compact }
     }
 
     /// Shakes hands as the dialler. Anyone but `id` is hung up on before it learns who has called.
@@ -77,12 +84,12 @@ impl Credentials {
         }
         let mut noise = Box::new(self.builder()?.build_initiator()?);
         send(&mut socket, &mut noise, &first).await?;
-        let remote = identify(&mut noise, &receive(&mut socket).await?)?;
+        let (remote, cipher) = self.identify(&mut noise, &receive(&mut socket).await?)?;
         if remote.id != id {
             return Err(LinkError::WrongIdentity);
         }
-        send(&mut socket, &mut noise, &last).await?;
-        Ok((remote, Channel::new(socket, noise.into_transport_mode()?, self.sends_compact)))
+        send(&mut socket, &mut noise, &marked(&last, cipher)).await?;
+        Ok((remote, Channel::new(socket, record_keys(&mut noise, cipher), self.sends_compact)))
     }
 
     /// Shakes hands with a caller, and says who it is.
@@ -93,9 +100,31 @@ impl Credentials {
     ) -> Result<(Remote, Channel), LinkError> {
         let mut noise = Box::new(self.builder()?.build_responder()?);
         noise.read_message(&opening.0, &mut [0; MAX_MESSAGE_BYTES])?;
-        send(&mut socket, &mut noise, &self.proof).await?;
-        let remote = identify(&mut noise, &receive(&mut socket).await?)?;
-        Ok((remote, Channel::new(socket, noise.into_transport_mode()?, self.sends_compact)))
+        send(&mut socket, &mut noise, &marked(&self.proof, self.cipher)).await?;
+        let (remote, cipher) = self.identify(&mut noise, &receive(&mut socket).await?)?;
+        Ok((remote, Channel::new(socket, record_keys(&mut noise, cipher), self.sends_compact)))
+    }
+
+    /// Takes the message that carries the peer's static key, and checks whose key that is. Also returns the cipher
+    /// that suits both ends.
+    fn identify(
+        &self,
+        noise: &mut HandshakeState,
+        message: &[u8],
+    ) -> Result<(Remote, Cipher), LinkError> {
+        let mut payload = [0; MAX_MESSAGE_BYTES];
+        let len = noise.read_message(message, &mut payload)?;
+        let proven = || {
+            let mut reader = Reader::new(&payload[..len]);
+            let (id, signature) =
+                (reader.array().ok()?, Signature::from_bytes(&reader.array().ok()?));
+            let signed = [SIGNATURE_DOMAIN, noise.get_remote_static()?].concat();
+            VerifyingKey::from_bytes(&id).ok()?.verify_strict(&signed, &signature).ok()?;
+            Some(Remote { id: NodeId(id), pass_key: PassKey::read(&mut reader).ok() })
+        };
+        let wants_aes = len % 2 == 1 && payload[len - 1] == AES_MARK;
+        let cipher = if wants_aes { self.cipher } else { Cipher::ChaChaPoly };
+        Ok((proven().ok_or(LinkError::WrongIdentity)?, cipher))
     }
 
     fn builder(&self) -> Result<Builder<'_>, snow::Error> {
@@ -129,18 +158,16 @@ async fn receive(socket: &mut Box<dyn Socket>) -> Result<Vec<u8>, LinkError> {
     Ok(message)
 }
 
-/// Takes the message that carries the peer's static key, and checks whose key that is.
-fn identify(noise: &mut HandshakeState, message: &[u8]) -> Result<Remote, LinkError> {
-    let mut payload = [0; MAX_MESSAGE_BYTES];
-    let len = noise.read_message(message, &mut payload)?;
-    let proven = || {
-        let mut reader = Reader::new(&payload[..len]);
-        let (id, signature) = (reader.array().ok()?, Signature::from_bytes(&reader.array().ok()?));
-        let signed = [SIGNATURE_DOMAIN, noise.get_remote_static()?].concat();
-        VerifyingKey::from_bytes(&id).ok()?.verify_strict(&signed, &signature).ok()?;
-        Some(Remote { id: NodeId(id), pass_key: PassKey::read(&mut reader).ok() })
-    };
-    proven().ok_or(LinkError::WrongIdentity)
+fn marked(payload: &[u8], cipher: Cipher) -> Vec<u8> {
+    payload.iter().copied().chain((cipher == Cipher::AesGcm).then_some(AES_MARK)).collect()
+}
+
+/// The keys of a finished handshake: for sealing, and for opening.
+fn record_keys(noise: &mut HandshakeState, cipher: Cipher) -> [RecordKey; 2] {
+    assert!(noise.is_handshake_finished(), "the keys are not final before that");
+    let (forth, back) = noise.dangerously_get_raw_split();
+    let secrets = if noise.is_initiator() { [forth, back] } else { [back, forth] };
+    secrets.map(|secret| RecordKey::new(cipher, &secret))
 }
 
 /// `ring`'s primitives, and X25519, which `ring` offers only for keys that are used once. It holds
@@ -160,7 +187,7 @@ impl CryptoResolver for Primitives {
         RingResolver.resolve_hash(choice)
     }
 
-    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn snow::types::Cipher>> {
         RingResolver.resolve_cipher(choice)
     }
 }
