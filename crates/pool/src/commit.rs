@@ -44,19 +44,13 @@ impl Pool {
         }
     }
 
-    /// Stores the transaction that is staged as `node`.
-    pub(crate) fn store(
-        &mut self,
-        stage: &mut Stage,
-        node: usize,
-        stored: Stored,
-        cause: AddCause,
-    ) {
+    /// Stores a new transaction, which the caller then attaches.
+    pub(crate) fn store(&mut self, stored: Stored, feerate: FeeRate, cause: AddCause) -> TxSlot {
         self.log_owed_removal(&stored.tx.txid());
-        let slot = self.graph.allocate(stored, stage.nodes()[node].feerate);
-        stage.assign(node, slot);
+        let slot = self.graph.allocate(stored, feerate);
         self.index(slot);
         self.log_arrival(slot, cause);
+        slot
     }
 
     /// Stores a transaction that will appear when the tip changes.

@@ -16,7 +16,7 @@
 //!
 //! 1. `admission::package` checks its shape and sorts it, parents first.
 //! 2. `admission::inputs` skips what is pooled or confirmed, finds the coins that the rest spends,
-//!    and checks each transaction by itself.
+//!    and checks each transaction by itself. One with no pooled relative or rival then goes in by `admission::alone`.
 //! 3. `admission::proposal` copies the clusters that it touches onto a stage, adds the package
 //!    there, and marks its conflicts.
 //! 4. `admission::fees` linearizes the stage and applies the floor and the replacement rules. A

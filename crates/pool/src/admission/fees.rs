@@ -7,7 +7,7 @@ use ferro_linearize::{FeeRate, compare_diagrams};
 use super::proposal::Proposal;
 use super::work::DIAGRAM_TX_OPS;
 use crate::eviction::{Outlook, outbidding};
-use crate::graph::{ChunkIndex, Solver};
+use crate::graph::{ChunkIndex, Solver, Stage};
 use crate::{Limits, Reason};
 
 /// What a proposal's fees are measured against.
@@ -32,20 +32,14 @@ impl FeeJudge<'_> {
         proposal.stage.solve_new(self.solver);
         let feerate = worst_new_chunk(proposal).expect("a proposal has a newcomer");
         let underpaid = |reason| Err(Underpaid { reason, feerate });
-        if feerate.cmp_rate(self.limits.min_relay_feerate()).is_lt() {
-            return underpaid(Reason::MinRelayFee);
-        }
-        if feerate.cmp_rate(self.outlook.floor).is_lt() {
-            return underpaid(Reason::MempoolMinFee);
-        }
-        if new_fee_sat(proposal) < proposal.price_of_return_sat {
-            return underpaid(Reason::MempoolMinFee);
-        }
+        self.check_prices(feerate, new_fee_sat(proposal), proposal.price_of_return_sat)
+            .or_else(underpaid)?;
         if !proposal.is_replacement() {
             // A drain can split a staged cluster. The part without the package can then be evicted
             // to make room, like any other chunk.
             proposal.stage.solve_all(self.solver);
-            let stays = !self.outlook.is_capped || self.has_room(proposal, feerate);
+            let stays = !self.outlook.is_capped
+                || self.has_room(&proposal.stage, proposal.pool_vbytes, feerate);
             return if stays { Ok(()) } else { underpaid(Reason::MempoolMinFee) };
         }
         if self.unpaid_sat(proposal) > 0 {
@@ -60,6 +54,22 @@ impl FeeJudge<'_> {
             _ if !self.limits.defences.feerate_diagram => Ok(()),
             _ => underpaid(Reason::ReplacementFailed),
         }
+    }
+
+    /// The rules that only ask what the worst new chunk pays, and what all the newcomers do.
+    pub fn check_prices(
+        &self,
+        feerate: FeeRate,
+        fee_sat: u64,
+        price_of_return_sat: u64,
+    ) -> Result<(), Reason> {
+        if feerate.cmp_rate(self.limits.min_relay_feerate()).is_lt() {
+            return Err(Reason::MinRelayFee);
+        }
+        if feerate.cmp_rate(self.outlook.floor).is_lt() || fee_sat < price_of_return_sat {
+            return Err(Reason::MempoolMinFee);
+        }
+        Ok(())
     }
 
     /// What a replacement lacks to pay for its conflicts and its own bytes.
@@ -108,7 +118,7 @@ impl FeeJudge<'_> {
         let Outlook { floor, is_capped, .. } = self.outlook;
         let mut excess_vbytes = proposal.pool_vbytes.saturating_sub(self.limits.max_vbytes);
         let needs_room = is_capped && !proposal.is_replacement() && excess_vbytes > 0;
-        let victims = needs_room.then(|| self.evictable(proposal));
+        let victims = needs_room.then(|| self.evictable(&proposal.stage));
         let last_victim = victims.into_iter().flatten().find(|chunk| {
             excess_vbytes = excess_vbytes.saturating_sub(chunk.size.into());
             excess_vbytes == 0
@@ -120,26 +130,26 @@ impl FeeJudge<'_> {
         prices.max_by(|a, b| a.1.cmp_rate(b.1)).expect("there is a minimum")
     }
 
-    /// The pooled chunks that a proposal leaves alone, worst first.
-    fn evictable(&mut self, proposal: &Proposal) -> impl Iterator<Item = FeeRate> {
+    /// The pooled chunks that a stage leaves alone, worst first.
+    fn evictable(&mut self, stage: &Stage) -> impl Iterator<Item = FeeRate> {
         let horizon = self.outlook.horizon;
         (self.index.worst_first())
             .inspect(|_| self.solver.spent_ops += 1)
             .skip_while(move |key| horizon.is_some_and(|horizon| *key >= horizon))
-            .filter(|key| !proposal.stage.has_copied(key))
+            .filter(|key| !stage.has_copied(key))
             .map(|key| key.feerate())
     }
 
-    /// Whether evicting only chunks under `feerate` would bring the pool within its cap. On a tie
+    /// Whether evicting only chunks under `feerate` would bring a pool of `pool_vbytes` within its cap. On a tie
     /// the pooled chunk stays.
-    fn has_room(&mut self, proposal: &Proposal, feerate: FeeRate) -> bool {
-        let mut excess_vbytes = proposal.pool_vbytes.saturating_sub(self.limits.max_vbytes);
+    pub fn has_room(&mut self, stage: &Stage, pool_vbytes: u64, feerate: FeeRate) -> bool {
+        let mut excess_vbytes = pool_vbytes.saturating_sub(self.limits.max_vbytes);
         if excess_vbytes == 0 {
             return true;
         }
         let is_worse = |other: &FeeRate| other.cmp_rate(feerate).is_lt();
-        let staged = proposal.stage.chunks().map(|chunk| chunk.feerate).filter(is_worse);
-        let untouched = self.evictable(proposal).take_while(is_worse);
+        let staged = stage.chunks().map(|chunk| chunk.feerate).filter(is_worse);
+        let untouched = self.evictable(stage).take_while(is_worse);
         staged.chain(untouched).any(|chunk| {
             excess_vbytes = excess_vbytes.saturating_sub(chunk.size.into());
             excess_vbytes == 0

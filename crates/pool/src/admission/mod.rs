@@ -2,6 +2,7 @@
 
 mod accepted;
 mod advice;
+mod alone;
 mod fees;
 mod going_price;
 mod inputs;
@@ -16,6 +17,8 @@ pub(crate) mod truc;
 mod verdict;
 mod vetting;
 mod work;
+
+use std::ops::ControlFlow::{self, Break, Continue};
 
 use ferro_chain::{ChainView, Tx};
 use smallvec::SmallVec;
@@ -157,9 +160,30 @@ impl Pool {
         options: Options,
         cause: AddCause,
     ) -> Result<Accepted, Refusal> {
-        let package = Package::with_ancestors(txs, options.own_txs, &self.limits)?;
-        let plan = self.judge(&package, chain, options, self.present())?;
+        let plan = match self.admit_or_plan(txs, chain, options, cause)? {
+            Break(accepted) => return Ok(accepted),
+            Continue(plan) => plan,
+        };
+        self.check_plans_witnesses(&plan, options)?;
         Ok(self.carry_out(txs, plan, (options.unix_s, chain.tip().height), cause))
+    }
+
+    /// Lets a package in by the short way, or else plans the general one.
+    #[inline]
+    fn admit_or_plan<'a>(
+        &mut self,
+        txs: &'a [Tx],
+        chain: &dyn ChainView,
+        options: Options,
+        cause: AddCause,
+    ) -> Result<ControlFlow<Accepted, Plan<'a>>, Refusal> {
+        let package = Package::with_ancestors(txs, options.own_txs, &self.limits)?;
+        let (outlook, height) = (self.present(), chain.tip().height);
+        let resolved = self.prepare(&package, chain, options, outlook)?;
+        match self.admit_alone((&package, &resolved), options, (height, cause))? {
+            Some(accepted) => Ok(Break(accepted)),
+            None => self.plan((&package, resolved), chain, options, outlook).map(Continue),
+        }
     }
 
     fn carry_out(
@@ -208,35 +232,41 @@ impl Pool {
         options: Options,
         outlook: Outlook,
     ) -> Result<Plan<'a>, Refusal> {
-        let plan = self.plan(package, chain, options, outlook)?;
-        self.check_last_witnesses(&plan, options).map(|()| plan)
+        let resolved = self.prepare(package, chain, options, outlook)?;
+        let plan = self.plan((package, resolved), chain, options, outlook)?;
+        self.check_plans_witnesses(&plan, options).map(|()| plan)
     }
 
     /// The step that [`plan`](Self::plan) leaves out.
-    fn check_last_witnesses(&self, plan: &Plan, options: Options) -> Result<(), Refusal> {
-        let is_done = options.skip_signatures
-            || options.are_signatures_first()
-            || plan.resolved.newcomers.is_empty();
-        match &plan.proposal {
-            Some(proposal) if !is_done => self.check_witnesses(&plan.resolved, proposal.swaps),
-            _ => Ok(()),
-        }
+    fn check_plans_witnesses(&self, plan: &Plan, options: Options) -> Result<(), Refusal> {
+        let Some(proposal) = &plan.proposal else { return Ok(()) };
+        self.check_last_witnesses(&plan.resolved, proposal.swaps, options)
     }
 
-    /// Applies every rule, but not to signatures that come last.
-    fn plan<'a>(
+    fn check_last_witnesses(
+        &self,
+        resolved: &Resolved,
+        swaps: usize,
+        options: Options,
+    ) -> Result<(), Refusal> {
+        let is_done = options.skip_signatures
+            || options.are_signatures_first()
+            || resolved.newcomers.is_empty();
+        if is_done { Ok(()) } else { self.check_witnesses(resolved, swaps) }
+    }
+
+    /// Applies the rules that need no stage.
+    fn prepare<'a>(
         &mut self,
         package: &Package<'a>,
         chain: &dyn ChainView,
         options: Options,
         outlook: Outlook,
-    ) -> Result<Plan<'a>, Refusal> {
+    ) -> Result<Resolved<'a>, Refusal> {
         let mut resolved = self.resolver(chain, outlook).resolve(package, options.swaps_unpaid)?;
         resolved.withhold(options.withheld_sat);
-        let needs_drain = outlook.horizon.is_some();
         if resolved.newcomers.is_empty() {
-            let proposal = self.propose_unpaid(&resolved)?;
-            return Ok(Plan { resolved, proposal, needs_drain });
+            return Ok(resolved);
         }
         if !options.is_saved && !options.skip_signatures {
             resolved.newcomers.iter().try_for_each(|new| crate::policy::check_unsaved(new.tx))?;
@@ -248,6 +278,22 @@ impl Pool {
             self.check_witnesses(&resolved, resolved.lighter.len())?;
         }
         self.optimize_for(package, &resolved);
+        Ok(resolved)
+    }
+
+    /// Applies the other rules, but not to signatures that come last.
+    fn plan<'a>(
+        &mut self,
+        (package, resolved): (&Package<'a>, Resolved<'a>),
+        chain: &dyn ChainView,
+        options: Options,
+        outlook: Outlook,
+    ) -> Result<Plan<'a>, Refusal> {
+        let needs_drain = outlook.horizon.is_some();
+        if resolved.newcomers.is_empty() {
+            let proposal = self.propose_unpaid(&resolved)?;
+            return Ok(Plan { resolved, proposal, needs_drain });
+        }
         let mut proposals = self.propose(&resolved, outlook)?;
 
         // A replacement that the headroom cannot hold waits for a drain. It is judged as if that had
@@ -257,7 +303,9 @@ impl Pool {
             && outlook.vbytes > self.limits.max_vbytes
             && proposals.iter().any(|way| way.is_replacement() && way.pool_vbytes > ceiling_vbytes)
         {
-            return self.plan(package, chain, options, self.drained());
+            let drained = self.drained();
+            let resolved = self.prepare(package, chain, options, drained)?;
+            return self.plan((package, resolved), chain, options, drained);
         }
 
         let (only_child, quote_ops) =
@@ -396,7 +444,8 @@ impl Pool {
             let share_sat = (share_sat / u128::from(fee_sat.max(1))) as u64;
             let locks = Locks::of(new.tx, &new.sources.coins);
             let stored = Stored::new(new.tx, locks, share_sat, unix_s, height);
-            self.store(&mut stage, node, Stored { is_winner, is_joint, ..stored }, cause);
+            let stored = Stored { is_winner, is_joint, ..stored };
+            stage.assign(node, self.store(stored, stage.nodes()[node].feerate, cause));
         }
         self.graph.attach(stage);
         self.note_cheaper(held);

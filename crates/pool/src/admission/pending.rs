@@ -3,11 +3,12 @@
 //! It rests on the tip, on the clusters that it has staged, and on who spends its coins. The floor and the
 //! pool's room change with every admission, so its fees are measured against those again.
 
+use std::ops::ControlFlow::{Break, Continue};
+
 use ferro_chain::{ChainView, Tx, prefetch};
 
 use super::fees::FeeJudge;
 use super::inputs::{Newcomer, Resolved, Twin};
-use super::package::Package;
 use super::proposal::Proposal;
 use super::verdict::PendingVerdict;
 use super::work::STAGED_TX_OPS;
@@ -24,11 +25,10 @@ impl Pool {
         chain: &dyn ChainView,
         options: Options,
     ) -> (Result<Accepted, Refusal>, Option<SignatureCheck>) {
-        let package = Package::new(txs, &self.limits);
-        let plan = package.and_then(|package| self.plan(&package, chain, options, self.present()));
-        let (refusal, plan) = match plan {
+        let (refusal, plan) = match self.admit_or_plan(txs, chain, options, AddCause::Submitted) {
+            Ok(Break(accepted)) => return (Ok(accepted), None),
             Err(refusal) => (refusal, None),
-            Ok(plan) => match self.check_last_witnesses(&plan, options) {
+            Ok(Continue(plan)) => match self.check_plans_witnesses(&plan, options) {
                 Err(refusal) => (refusal, Some(plan)),
                 Ok(()) => {
                     let when = (options.unix_s, chain.tip().height);

@@ -160,6 +160,13 @@ impl<T> TxGraph<T> {
         self.index.follow_block_end();
     }
 
+    /// Puts in a transaction that has just been stored, and has no relatives.
+    pub fn attach_alone(&mut self, slot: TxSlot) {
+        self.index.insert(ChunkKey::new(self.feerate(slot), slot, self.arrival(slot), 0..1));
+        self.touched.iter_mut().for_each(|touched| touched.push(slot));
+        self.index.follow_block_end();
+    }
+
     fn named(&self, mut cluster: Cluster) -> Cluster {
         let arrivals = cluster.members.iter().map(|tx| self.arrival(tx.slot));
         cluster.arrival = arrivals.min().expect("a cluster is not empty");

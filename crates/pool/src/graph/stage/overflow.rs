@@ -117,7 +117,7 @@ impl Staged {
 }
 
 impl ClusterLimit {
-    fn allows(self, txs: usize, vbytes: u64) -> bool {
+    pub fn allows(self, txs: usize, vbytes: u64) -> bool {
         txs <= self.txs && vbytes <= self.vbytes
     }
 }
