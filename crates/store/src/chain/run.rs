@@ -7,6 +7,8 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread;
 
 use super::file::{self, Appender, Fault};
 use super::filter::Filter;
@@ -58,8 +60,8 @@ impl Shape {
 pub struct Run {
     file: File,
     pub shape: Shape,
-    /// It is made while the run is written. A run from before a restart does without.
-    filter: Option<Filter>,
+    /// It is made while the run is written. One from before a restart does without until it is [restored](restore_filters).
+    filter: OnceLock<Filter>,
 }
 
 impl Run {
@@ -68,7 +70,8 @@ impl Run {
     }
 
     pub fn open(dir: &Path, shape: Shape) -> io::Result<Self> {
-        Ok(Self { file: File::open(dir.join(Self::name(shape.id)))?, shape, filter: None })
+        let file = File::open(dir.join(Self::name(shape.id)))?;
+        Ok(Self { file, shape, filter: OnceLock::new() })
     }
 
     /// Writes and syncs run `id` from at most `bound` sorted entries. A failure leaves no file.
@@ -90,7 +93,7 @@ impl Run {
             .map_err(Fault::from)
             .and_then(|file| Ok((write_pages(&file, shape, entries)?, file)));
         let (shape, file) = written.inspect_err(|_| _ = fs::remove_file(path))?;
-        Ok(Self { file, shape, filter })
+        Ok(Self { file, shape, filter: filter.map(OnceLock::from).unwrap_or_default() })
     }
 
     /// The first answer that `judge` gives to a value of `key`.
@@ -99,7 +102,7 @@ impl Run {
         key: u64,
         mut judge: impl FnMut(u64) -> Result<Option<T>, Fault>,
     ) -> Result<Option<T>, Fault> {
-        if self.filter.as_ref().is_some_and(|filter| !filter.may_contain(key)) {
+        if self.filter.get().is_some_and(|filter| !filter.may_contain(key)) {
             return Ok(None);
         }
         let mut checksummed = [0; PAGE_BYTES];
@@ -131,6 +134,15 @@ impl Run {
         Scan { run: self, next_page: 0, checksummed: Vec::new(), entries: Vec::new(), at: 0 }
     }
 
+    fn restore_filter(&self) -> Result<(), Fault> {
+        let (mut filter, mut scan) = (Filter::new(self.shape.entries), self.scan());
+        while let Some(entry) = scan.pop()? {
+            filter.insert(entry.key);
+        }
+        _ = self.filter.set(filter);
+        Ok(())
+    }
+
     fn strip_checksum<'a>(
         &self,
         page: u64,
@@ -140,6 +152,20 @@ impl Run {
         let mut fields = file::checked(checksummed, place, "the index fails its checksum")?;
         let count = fields.u64()? as usize;
         Ok(fields.bytes(16 * count)?.as_chunks().0)
+    }
+}
+
+/// Has a thread make the filters of newly opened runs again, so that a slow disk does not hold up the start. A run
+/// that it cannot read does without, and its fault is left for a lookup to report.
+pub fn restore_filters(runs: &[Arc<Run>]) {
+    let filtered = runs.iter().filter(|run| run.shape.entries <= MAX_FILTERED_ENTRIES);
+    let newest_first = Vec::from_iter(filtered.rev().map(Arc::downgrade));
+    if !newest_first.is_empty() {
+        let restore = move || {
+            let still_open = newest_first.iter().filter_map(Weak::upgrade);
+            still_open.for_each(|run| _ = run.restore_filter());
+        };
+        _ = thread::Builder::new().name("filters".into()).spawn(restore);
     }
 }
 

@@ -22,7 +22,7 @@ use super::log::{self, LogEnd, LogRecord};
 use super::merge::Merge;
 use super::recent::Pointers;
 use super::rulings;
-use super::run::Run;
+use super::run::{self, Run};
 use super::salt::{Salt, Salts};
 use super::secret::Secret;
 use crate::dir::sync_dir;
@@ -95,6 +95,7 @@ impl Writer {
         }
         let runs = shapes.iter().map(|shape| Run::open(dir, *shape).map(Arc::new));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
+        run::restore_filters(&runs);
         Ok(Self {
             dir: dir.to_owned(),
             log,

@@ -20,9 +20,12 @@ thread_local! {
     static FAULT_PLAN: Cell<(u32, u32)> = const { Cell::new((0, 0)) };
     /// How many of its next reads fail.
     static FAILING_READS: Cell<u32> = const { Cell::new(0) };
+    /// How many it has made.
+    static READS: Cell<u64> = const { Cell::new(0) };
 }
 
 pub fn next_read() -> io::Result<()> {
+    READS.set(READS.get() + 1);
     let failures = FAILING_READS.replace(FAILING_READS.get().saturating_sub(1));
     if failures > 0 { Err(io::Error::other("a bad sector")) } else { Ok(()) }
 }
@@ -119,6 +122,23 @@ fn the_store_agrees_with_the_model_through_forks_pruning_and_restarts() {
             }
         }
     }
+}
+
+#[test]
+fn soon_after_a_restart_an_unknown_txid_seldom_costs_a_read() {
+    let fixture = Fixture::new(3, 8).reopen();
+    let unknown = |coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(77_777).build().txid();
+    let costs_a_read = |txid: &Txid| {
+        let before = READS.get();
+        assert_eq!(fixture.store.locate(txid).unwrap(), None);
+        READS.get() > before
+    };
+    let give_up_at = std::time::Instant::now() + Duration::from_secs(60);
+    while (0..200).map(unknown).filter(costs_a_read).count() > 100 {
+        assert!(std::time::Instant::now() < give_up_at, "the runs have no filters");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    fixture.check();
 }
 
 #[test]
