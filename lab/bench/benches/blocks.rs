@@ -1,6 +1,6 @@
 //! What a block costs a relay, stage by stage: `cargo bench -p ferro-bench --bench blocks`.
 //!
-//! A minute of the peak workload goes into a pool. A peer then announces a block made from that
+//! A minute of the peak workload goes into a pool, in batches as a feed brings it. A peer then announces a block made from that
 //! pool, and the relay fetches, validates and saves it with the code and the store that a node uses.
 //! Every stage runs on this thread and is timed by its CPU time.
 
@@ -12,13 +12,14 @@ use clap::Parser;
 use cpu_time::ThreadTime;
 use ferro_chain::{
     Block, BlockDraft, BuilderKey, Chain, ChainEvent, ChainParams, ChainStore, ChainView,
-    MemoryStore, Script, StandInVerifier, TipChange,
+    MemoryStore, Script, StandInVerifier, TipChange, Tx,
 };
-use ferro_pool::{Limits, Listing, Options, Pool, TemplateDraft};
+use ferro_pool::{Limits, Listing, Options, Pool, Sender, TemplateDraft};
 use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 use ferro_store::DiskChainStore;
 use ferro_sync::blocks::{Blocks, Context};
 use ferro_wire::blocks::Preview;
+use ferro_wire::gossip::Package;
 use ferro_wire::{LinkId, Message, Moment, NodeId, Purpose};
 use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
 
@@ -29,6 +30,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SECRET: [u8; 32] = [1; 32];
 const LINK: LinkId = LinkId(1);
 const INTERVAL: Duration = Duration::from_secs(60);
+const BATCH_EVERY: Duration = Duration::from_millis(500);
+const GROUP_PACKAGES: usize = 24;
 
 #[derive(Parser)]
 struct Args {
@@ -83,12 +86,15 @@ fn main() {
 
     for height in 1..=args.blocks {
         let (mut stages, reads) = (Stages::default(), read_calls());
-        while workload.next_at().is_some_and(|at| at < INTERVAL * height) {
-            let Some(submission) = workload.next() else { break };
-            let verdict = pool.submit(&submission.txs, &relay.chain, Options::default());
-            workload.handle_answer(submission.id, verdict.is_ok());
-            pool.drain_changes();
+        let (mut now, admitted_before) =
+            (INTERVAL * (height - 1), pool.totals().stats.admitted_txs);
+        while now < INTERVAL * height {
+            now += BATCH_EVERY;
+            admit((&mut workload, now), &mut pool, &relay.chain, &mut stages);
         }
+        let admitted = pool.totals().stats.admitted_txs - admitted_before;
+        println!("{admitted} admitted");
+        std::mem::take(&mut stages).print(admitted as usize);
         let (pooled, admission_reads) = (pool.len(), read_calls() - reads);
         let mut draft = TemplateDraft::default();
         let mut advance = || pool.advance_template(&mut draft, params.template_vbytes());
@@ -124,6 +130,38 @@ fn main() {
         println!("{tx_count} undone, {} pooled", pool.len());
         stages.print(tx_count);
     }
+}
+
+/// Decodes and admits what is due before `end`.
+fn admit(
+    (workload, end): (&mut Workload, Duration),
+    pool: &mut Pool,
+    chain: &Chain,
+    stages: &mut Stages,
+) {
+    let due = std::iter::from_fn(|| {
+        workload.next_at().filter(|at| *at < end).and_then(|_| workload.next())
+    });
+    let batch = Vec::from_iter(due);
+    let encode = |txs: &[Tx]| Vec::from_iter(txs.iter().map(|tx| tx.bytes().to_vec()));
+    let encoded = Vec::from_iter(batch.iter().map(|submission| encode(&submission.txs)));
+    let packages = stages.time("main loop: decode", || {
+        let decode = |bytes: &Vec<u8>| Tx::decode(bytes).expect("it is a transaction");
+        Vec::from_iter(encoded.iter().map(|txs| Package::from_iter(txs.iter().map(decode))))
+    });
+    let options = Options { sender: Sender::Peer { quote_ops: 0 }, ..Options::default() };
+    let mut verdicts = Vec::with_capacity(batch.len());
+    stages.time("main loop: admit", || {
+        for group in packages.chunks(GROUP_PACKAGES) {
+            group.iter().flat_map(|txs| txs.iter().take(2)).for_each(|tx| pool.prefetch_for(tx));
+            verdicts.extend(group.iter().map(|txs| pool.submit(txs, chain, options).is_ok()));
+            pool.drain_changes();
+        }
+    });
+    batch
+        .iter()
+        .zip(verdicts)
+        .for_each(|(submission, is_in)| workload.handle_answer(submission.id, is_in));
 }
 
 /// Has a peer offer `block`, and returns how many bytes the relay needed.
