@@ -162,6 +162,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Dashboard](dashboard.md) | It has routes of its own that do bounded work in a turn, instead of using the RPC. |
 | [The Electrum server](electrum.md) | One moment of chain and pool or an error, turns by address, and subscribers told from memory. |
 | [The Electrum index](electrum-index.md) | fjall, a sorted table for each block, and rows that bear a block's serial, so that a reorganization deletes nothing. |
+| [Core Lightning](core-lightning.md) | A commitment that lacks only fee is called a success, and a penalty is on disk before its hook returns. |
 | [One fee cap](fee-cap.md) | It is on the fee that no conflict explains, and gives way if half of that would be too little. |
 | [Lightning](ldk.md) | LDK's fee bump is given the quoted shortfall, for that one channel. |
 

@@ -35,10 +35,11 @@ pub fn start_logs(filter: &str, as_json: bool) -> io::Result<Logs> {
     let (queue, guard) =
         queue.thread_name("log").finish(Output { dropped: dropped.clone(), told: 0 });
     dropped.get_or_init(|| queue.error_counter());
-    let lines = tracing_subscriber::fmt::layer().with_writer(queue);
+    let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(queue);
     let lines = if as_json { lines.json().flatten_event(true).boxed() } else { lines.boxed() };
     // If the program has a subscriber already, that one gets the events.
-    let _ = tracing_subscriber::registry().with(lines).with(filter).try_init();
+    let subscriber = tracing_subscriber::registry().with(lines).with(filter);
+    let _ = tracing::subscriber::set_global_default(subscriber);
     Ok(Logs(Some(guard)))
 }
 

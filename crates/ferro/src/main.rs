@@ -1,5 +1,6 @@
 //! The `ferro` program. Each subcommand has a file of its own, with its `Args` and its `run`.
 
+mod cln_plugin;
 mod completions;
 mod electrum;
 mod faucet;
@@ -32,6 +33,8 @@ enum Command {
     Gateway(gateway::Args),
     /// Serve Electrum and Lightning wallets from a node or a gateway
     Electrum(electrum::Args),
+    /// Be Core Lightning's chain backend, and arm its penalties. `lightningd` runs this
+    ClnPlugin,
     /// Show how a node or a gateway is doing. It exits with 0 only if that is `ok`
     Status(status::Args),
     /// Call a node or a gateway
@@ -52,10 +55,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let outcome = match Command::parse() {
+    let command = if cln_plugin::is_wanted() { Command::ClnPlugin } else { Command::parse() };
+    let outcome = match command {
         Command::Node(args) => node::run(args),
         Command::Gateway(args) => gateway::run(args),
         Command::Electrum(args) => electrum::run(args),
+        Command::ClnPlugin => cln_plugin::run(),
         Command::Packages(args) => packages::run(args),
         Command::Status(args) => status::run(args),
         Command::Rpc(args) => rpc::run(args),

@@ -4,6 +4,7 @@ mod attacks;
 mod backups;
 mod building;
 mod clients;
+mod cln;
 mod command_line;
 mod dashboard;
 mod electrum;

@@ -164,6 +164,22 @@ fn a_gateway_and_an_electrum_server_speak_tls_to_their_node() {
     until("the index", || tip().is_ok_and(|tip| tip["height"] == 1));
 }
 
+#[test]
+fn the_plugin_speaks_tls_to_a_node_that_it_trusts() {
+    let Some(network) = start() else { return };
+    let (dir, entry) = (network.dir(), &network[0].entry);
+    issue(dir, "other", "");
+    let plugin = |ca| {
+        crate::cln::StandIn::new(serde_json::json!({
+            "ferro-url": entry.rpc.replace("http", "https"), "ferro-auth": entry.auth, "ferro-ca": dir.join(ca),
+        }))
+    };
+    assert!(plugin("other.pem").start().unwrap_err().contains("no trusted authority"));
+    let mut lightningd = plugin("ca.pem");
+    lightningd.start().unwrap();
+    assert_eq!(lightningd.call("getchaininfo", serde_json::json!({}))["blockcount"], 1);
+}
+
 /// Nothing here listens or dials.
 #[test]
 fn clear_text_off_loopback_must_be_asked_for() {

@@ -1,0 +1,156 @@
+//! What the plugin must not forget, in one redb file. Each change is whole, and on disk when it returns.
+
+use std::fs::{File, OpenOptions};
+use std::marker::PhantomData;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use bitcoin::{OutPoint, Txid};
+use redb::{
+    Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition,
+    WriteTransaction,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
+
+const CACHE_BYTES: usize = 16 << 20;
+
+/// The penalties that are yet to be armed, by their txids.
+pub const QUEUE: Table<Penalty> = Table::new("queue");
+/// The channels that have had a penalty, by their ids.
+pub const CHANNELS: Table<Channel> = Table::new("channels");
+/// The commitments that `lightningd` has broadcast, by their txids.
+pub const CLOSES: Table<Close> = Table::new("closes");
+/// The funding outputs that are yet to be watched, by their text.
+pub const UNWATCHED: Table<OutPoint> = Table::new("unwatched");
+
+#[derive(Serialize, Deserialize)]
+pub struct Penalty {
+    pub channel_id: String,
+    pub penalty_tx: String,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Channel {
+    /// The outputs under which its penalties are armed. A splice adds one.
+    pub fundings: Vec<OutPoint>,
+    /// The penalties that are armed under none.
+    pub loose: Vec<Txid>,
+    pub armed: u64,
+    /// How many the node will never take.
+    pub refused: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Close {
+    pub funding: OutPoint,
+    pub commitment: String,
+    /// The latest child of its anchor.
+    pub child: Option<Txid>,
+    /// Why the node did not take the two, or else the commitment alone.
+    pub refusal: Option<String>,
+}
+
+/// Holds values of `T` as JSON.
+pub struct Table<T>(TableDefinition<'static, &'static str, &'static str>, PhantomData<T>);
+
+impl<T> Table<T> {
+    const fn new(name: &'static str) -> Self {
+        Self(TableDefinition::new(name), PhantomData)
+    }
+}
+
+pub struct Store(Database);
+
+/// One change.
+pub struct Tables(WriteTransaction);
+
+impl Store {
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        if !path.try_exists()? {
+            // redb cannot open a file whose making was cut short.
+            let draft = path.with_added_extension("new");
+            let mut file = OpenOptions::new();
+            file.write(true).create(true).truncate(true).mode(0o600);
+            file.open(&draft)?;
+            let store = Self(Database::create(&draft)?);
+            store.write(|Tables(change)| {
+                let mut tables = [QUEUE.0, CHANNELS.0, CLOSES.0, UNWATCHED.0].into_iter();
+                Ok(tables.try_for_each(|table| change.open_table(table).map(drop))?)
+            })?;
+            drop(store);
+            std::fs::rename(draft, path)?;
+        }
+        path.parent().map(|dir| File::open(dir)?.sync_all()).transpose()?;
+        Ok(Self(Database::builder().set_cache_size(CACHE_BYTES).open(path)?))
+    }
+
+    pub fn write(&self, change: impl FnOnce(&Tables) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        block_in_place(|| {
+            let tables = Tables(self.0.begin_write()?);
+            change(&tables)?;
+            Ok(tables.0.commit()?)
+        })
+    }
+
+    pub fn get<T: DeserializeOwned>(
+        &self,
+        table: Table<T>,
+        key: impl ToString,
+    ) -> anyhow::Result<Option<T>> {
+        get(&self.0.begin_read()?.open_table(table.0)?, key)
+    }
+
+    /// The first `limit` keys and values.
+    pub fn list<T: DeserializeOwned>(
+        &self,
+        table: Table<T>,
+        limit: usize,
+    ) -> anyhow::Result<Vec<(String, T)>> {
+        let table = self.0.begin_read()?.open_table(table.0)?;
+        let rows = table.iter()?.take(limit).map(|row| {
+            let (key, value) = row?;
+            Ok((key.value().to_owned(), serde_json::from_str(value.value())?))
+        });
+        rows.collect()
+    }
+
+    pub fn count<T>(&self, table: Table<T>) -> anyhow::Result<u64> {
+        Ok(self.0.begin_read()?.open_table(table.0)?.len()?)
+    }
+}
+
+impl Tables {
+    pub fn get<T: DeserializeOwned>(
+        &self,
+        table: Table<T>,
+        key: impl ToString,
+    ) -> anyhow::Result<Option<T>> {
+        get(&self.0.open_table(table.0)?, key)
+    }
+
+    pub fn put<T: Serialize>(
+        &self,
+        table: Table<T>,
+        key: impl ToString,
+        value: &T,
+    ) -> anyhow::Result<()> {
+        let (key, value) = (key.to_string(), serde_json::to_string(value)?);
+        self.0.open_table(table.0)?.insert(key.as_str(), value.as_str())?;
+        Ok(())
+    }
+
+    pub fn remove<T>(&self, table: Table<T>, key: impl ToString) -> anyhow::Result<()> {
+        self.0.open_table(table.0)?.remove(key.to_string().as_str())?;
+        Ok(())
+    }
+}
+
+fn get<T: DeserializeOwned>(
+    table: &impl ReadableTable<&'static str, &'static str>,
+    key: impl ToString,
+) -> anyhow::Result<Option<T>> {
+    let value = table.get(key.to_string().as_str())?;
+    Ok(value.map(|value| serde_json::from_str(value.value())).transpose()?)
+}
