@@ -351,9 +351,13 @@ impl Record {
     /// That of an armed ladder, if it depends on when something confirms. What is not in the chain counts as being
     /// in the block after `tip_height`.
     pub(super) fn armed_deadline_height(&self, tip_height: u32, chain: &Reached) -> Option<u32> {
+        self.deadline_by(|txid| chain.height_of(txid).unwrap_or(tip_height.saturating_add(1)))
+    }
+
+    /// The same, if each transaction confirms at this `height`.
+    pub(super) fn deadline_by(&self, height: impl Fn(&Txid) -> u32) -> Option<u32> {
         let fuse = self.fuse.as_ref()?;
-        let height = |txid: &Txid| chain.height_of(txid).unwrap_or(tip_height.saturating_add(1));
-        let heights = Vec::from_iter(fuse.start.parents.iter().map(height));
+        let heights = Vec::from_iter(fuse.start.parents.iter().map(&height));
         let delay = |(member, blocks): &(Txid, u32)| height(member).saturating_add(blocks - 1);
         let delayed = self.delays().iter().map(delay).max();
         (!heights.is_empty() || delayed.is_some())

@@ -3,6 +3,9 @@
 //! A deadline is compared with the [builders' height](Context::reached_height), so it is worked out for that height
 //! too. A parent that the node has not seen in a block counts as unconfirmed there. It may be in a block that is on its
 //! way, and one that never comes must not cost the deadline. So a node that waits in vain assumes the worst.
+//!
+//! Nor is a confirmation sure while the builders are higher, since their branch may be another. That is the rarer
+//! case, so that wait also ends when they come to the last block before the deadline.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,7 +24,7 @@ use crate::record::{Record, RecordKind};
 /// How long a ladder waits for a block that would tell whether its top rung is due. That rung has two blocks.
 const PATIENCE: Duration = Duration::from_secs(10);
 
-/// The fired ladders whose deadlines move with each block, since what they count from is unconfirmed.
+/// The fired ladders whose deadlines can move with each block, since what they count from is not surely confirmed.
 #[derive(Default)]
 pub(crate) struct MovingDeadlines(BTreeMap<RecordSlot, Moving>);
 
@@ -29,8 +32,8 @@ pub(crate) struct MovingDeadlines(BTreeMap<RecordSlot, Moving>);
 struct Moving {
     /// The deadline if the first block that the node lacks has the parent.
     earliest_height: u32,
-    /// Since when that has called for the top rung.
-    pressing_since: Option<Moment>,
+    /// Since when that has called for the top rung, and the builders' height at that moment.
+    pressing_since: Option<(Moment, u32)>,
 }
 
 impl MovingDeadlines {
@@ -56,21 +59,31 @@ impl Reconciler {
         let Some(mut earliest_height) = at(chain.tip().height) else { return false };
         let old = self.moving_deadlines.0.remove(&slot);
         // A chain that is being made again lacks a parent that is older than the builders' tips.
-        if chain.tip().height < reached_height {
+        let lacks_blocks = chain.tip().height < reached_height;
+        if lacks_blocks {
             let known = old.map_or(climb.deadline_height, |old| old.earliest_height);
             earliest_height = earliest_height.max(known);
         }
-        let latest_height = at(reached_height).unwrap_or_default().max(earliest_height);
         let since = old.filter(|old| old.earliest_height == earliest_height);
+        let since = since.and_then(|old| old.pressing_since);
         let pressing_since = (reached_height.saturating_add(BLOCKS_ON_TOP) >= earliest_height)
-            .then(|| since.and_then(|old| old.pressing_since).unwrap_or(cx.clock.now));
+            .then(|| since.unwrap_or((cx.clock.now, reached_height)));
+        let has_come_to_last_block = pressing_since.is_some_and(|(_, height)| {
+            let last = earliest_height.saturating_sub(1);
+            height < last && last <= reached_height
+        });
+        let latest_height = match lacks_blocks && !has_come_to_last_block {
+            true => record.deadline_by(|_| reached_height.saturating_add(1)),
+            false => at(reached_height),
+        };
+        let latest_height = latest_height.unwrap_or_default().max(earliest_height);
         // A member that has more blocks knows better, and meets the deadline for the group.
         let is_waiting = latest_height > earliest_height
-            && pressing_since.is_some_and(|since| {
+            && pressing_since.is_some_and(|(since, _)| {
                 cx.clock.now < since + PATIENCE
                     || cx.log.as_deref().is_some_and(|log| log.lacks_block())
             });
-        if at(u32::MAX) > Some(earliest_height) {
+        if lacks_blocks || at(u32::MAX) > Some(earliest_height) {
             self.moving_deadlines.0.insert(slot, Moving { earliest_height, pressing_since });
         }
         let height = if is_waiting { latest_height } else { earliest_height };

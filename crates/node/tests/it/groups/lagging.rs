@@ -48,6 +48,38 @@ fn a_group_that_gets_no_block_meets_the_earliest_deadline_that_is_possible() {
     }
 }
 
+/// The members have the cheat in block 2, so the deadline is 8 unless that block is undone.
+fn cut_off_after_the_cheat(seed: u64) -> (Group, Vec<Tx>) {
+    let (mut group, cheat) = (Group::new(seed), spend(Utxo::genesis(1), 500));
+    let rungs = arm_a_justice(&mut group, None, &cheat);
+    group.call(BUILDER, package(&cheat));
+    group.run_ms(3_000);
+    group.mine(vec![cheat]);
+    group.run_ms(3_000);
+    MEMBERS.into_iter().for_each(|host| group.rig.hosts[host].hears_blocks = false);
+    (group, rungs)
+}
+
+#[test]
+fn a_confirmation_that_the_builders_may_have_undone_is_doubted_for_ten_seconds() {
+    let (mut group, rungs) = cut_off_after_the_cheat(34);
+    (3..=6).for_each(|_| group.mine(Vec::new()));
+    group.run_ms(5_000);
+    assert_eq!(group.shown(&rungs), Some(1), "only the cheat's block has passed it over");
+    group.run_ms(10_000);
+    assert_eq!(group.shown(&rungs), Some(19));
+}
+
+#[test]
+fn that_doubt_costs_no_deadline_where_blocks_are_fast() {
+    let (mut group, rungs) = cut_off_after_the_cheat(35);
+    for _ in 3..=7 {
+        group.mine(Vec::new());
+        group.run_ms(4_000);
+    }
+    assert_eq!(group.shown(&rungs), Some(19));
+}
+
 #[test]
 fn a_count_that_starts_with_the_firing_starts_at_the_builders_height() {
     for confirmed_at in [3, 99] {
