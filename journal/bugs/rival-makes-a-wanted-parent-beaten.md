@@ -16,7 +16,7 @@ An ancestor counted as beaten if the last record to have it was superseded. Usua
 
 ## Fix
 
-An ancestor that any wanted record has is not beaten. [One form is left](rival-makes-an-abandoned-parent-beaten.md).
+An ancestor that any wanted record has is not beaten. [Another form was fixed later](rival-makes-an-abandoned-parent-beaten.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # rival-makes-an-abandoned-parent-beaten
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the audit of stored endings against the ledger's rules
@@ -12,12 +12,12 @@ Seed 500708 of `twins_offer_the_same` goes as [its neighbour](rival-makes-a-want
 
 ## Cause
 
-`is_beaten` asks whether the last record to have the parent is superseded, and whether any later call double-spends the parent. It does not ask whether that call is the one that superseded.
+`is_beaten` asked whether the last record to have the parent is superseded, and whether any later call double-spends the parent. It did not ask whether that call is the one that superseded.
 
-## What would fix it
+## Fix
 
-To require that a double spend of the parent supersedes a record that had it. That was not tried. [The ledger's](../ledger.md) `withheld` is right here.
+A double spend of the parent counts only if it supersedes the last superseded record that had the parent. A rival that adds a coin never does. [The ledger's](../ledger.md) `withheld` was right here all along.
 
-## Known issue
+## Cost
 
-If a wallet abandons a parent and double-spends it with a rival that adds a coin, a child that was saved apart can go on waiting after that rival has gone. Submit the parent again.
+The rivals' records are read, latest first, and only for a parent that some superseded record has.

@@ -242,7 +242,7 @@ fn family_outside(
             && is_offered
             && outlook.is_open()
             && !is_replaced
-            && !reconciler.has_just_lost(&record, &outlook.unconfirmed)?
+            && !reconciler.has_just_lost(&record, &outlook.unconfirmed, chain)?
         {
             let siblings = paying_siblings(&reconciler.records, &outlook.unconfirmed, pool, chain)?;
             let whole = || RungOutlook::of(record.txids(rung), &record, pool, chain).unconfirmed;

@@ -6,16 +6,16 @@
 use std::cell::LazyCell;
 use std::sync::Arc;
 
-use ferro_chain::Tx;
+use ferro_chain::{ChainView, OutPoint, Tx};
 
 use crate::StorageError;
-use crate::catalog::{Catalog, Entry};
+use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::chain_status::Outlook;
 use crate::context::Context;
 use crate::reconciler::{Judged, Reconciler};
 use crate::record::{Record, RecordKind, Timestamp};
 use crate::records::Records;
-use crate::supersede::beats_a_member;
+use crate::supersede::{beats_a_member, supersedes};
 
 impl Reconciler {
     /// Notes in a record which of its ancestors have been [beaten](Record::beaten) since it was saved, and
@@ -36,7 +36,7 @@ impl Reconciler {
             |tx: &&Tx| outlook.rungs.iter().any(|rung| rung.unconfirmed.contains(tx));
         let mut beaten = record.beaten.to_vec();
         for ancestor in record.ancestors.iter().filter(is_to_be_offered) {
-            beaten.extend(is_beaten(ancestor, record, records)?.then(|| ancestor.txid()));
+            beaten.extend(is_beaten(ancestor, record, records, cx.chain)?.then(|| ancestor.txid()));
         }
         for tx in Vec::from_iter(beaten.iter().filter_map(|txid| record.find(txid))) {
             if is_saved_again(tx, record, records)? {
@@ -55,12 +55,17 @@ impl Reconciler {
     }
 
     /// Whether a bump has beaten one of these ancestors, and the record has yet to be reconciled and note that.
-    pub(crate) fn has_just_lost(&self, record: &Record, txs: &[Tx]) -> Result<bool, StorageError> {
+    pub(crate) fn has_just_lost(
+        &self,
+        record: &Record,
+        txs: &[Tx],
+        chain: &dyn ChainView,
+    ) -> Result<bool, StorageError> {
         if self.records.catalog.stats().abandoned == 0 {
             return Ok(false);
         }
         for ancestor in record.ancestors.iter().filter(|tx| txs.contains(tx)) {
-            if is_beaten(ancestor, record, &self.records)?
+            if is_beaten(ancestor, record, &self.records, chain)?
                 && !is_saved_again(ancestor, record, &self.records)?
             {
                 return Ok(true);
@@ -70,15 +75,32 @@ impl Reconciler {
     }
 }
 
-/// Whether a later call than that of `descendant` has double-spent `tx`, no wanted record has it, and every
-/// record that last had it is superseded, or was abandoned by then.
-fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, StorageError> {
+/// Whether a later call than that of `descendant` has superseded a record by double-spending `tx`, no wanted record has
+/// it, and every record that last had it is superseded, or was abandoned by then.
+fn is_beaten(
+    tx: &Tx,
+    descendant: &Record,
+    records: &Records,
+    chain: &dyn ChainView,
+) -> Result<bool, StorageError> {
     let catalog = &records.catalog;
     let counts = |entry: &Entry| counts_for(descendant, entry, catalog);
-    let rival = last_rival(tx, descendant, catalog).filter(|it| *it > descendant.first_called_at());
-    let Some(rival) = rival else { return Ok(false) };
+    let mut rivals = Vec::from_iter(rivals(tx, descendant, catalog));
+    rivals.retain(|(timestamp, _)| *timestamp > descendant.first_called_at());
+    if rivals.is_empty() {
+        return Ok(false);
+    }
     let superseded = records.named(tx.txid(), |entry| counts(entry) && entry.is_superseded).next();
     let Some((_, ended)) = superseded.transpose()? else { return Ok(false) };
+    // A coin that the chain has spent leaves nothing of `tx` to withhold.
+    let value_sat = |coin: &OutPoint| Some(chain.coin(coin)?.value_sat);
+    rivals.sort_unstable();
+    let rival = loop {
+        let Some((timestamp, slot)) = rivals.pop() else { return Ok(false) };
+        if supersedes(&*records.get(slot)?, &ended, value_sat) {
+            break timestamp;
+        }
+    };
     let may_carry_on = |entry: &Entry| {
         counts(entry)
             && (entry.is_wanted() || !entry.is_superseded && entry.timestamp >= ended.timestamp)
@@ -103,7 +125,8 @@ fn is_beaten(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, St
 /// Whether a wanted record has `tx` as a member, from a call that came after every call that double-spent it.
 fn is_saved_again(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, StorageError> {
     let catalog = &records.catalog;
-    let last_rival = LazyCell::new(|| last_rival(tx, descendant, catalog));
+    let last_rival =
+        LazyCell::new(|| rivals(tx, descendant, catalog).map(|(timestamp, _)| timestamp).max());
     let is_new = |entry: &Entry| {
         entry.is_wanted()
             && !entry.is_remainder
@@ -115,11 +138,16 @@ fn is_saved_again(tx: &Tx, descendant: &Record, records: &Records) -> Result<boo
     Ok(holder.is_some_and(|(_, holder)| holder.members.iter().any(|own| own.txid() == tx.txid())))
 }
 
-/// When the latest call was made that double-spent `tx`.
-fn last_rival(tx: &Tx, descendant: &Record, catalog: &Catalog) -> Option<Timestamp> {
-    let rivals =
-        catalog.double_spenders(tx.txid(), tx.outpoints()).into_iter().map(|slot| &catalog[slot]);
-    rivals.filter(|rival| counts_for(descendant, rival, catalog)).map(|rival| rival.timestamp).max()
+/// The records that double-spend `tx`, each with the time of its call.
+fn rivals(
+    tx: &Tx,
+    descendant: &Record,
+    catalog: &Catalog,
+) -> impl Iterator<Item = (Timestamp, RecordSlot)> {
+    let slots = catalog.double_spenders(tx.txid(), tx.outpoints()).into_iter();
+    slots
+        .filter(|slot| counts_for(descendant, &catalog[*slot], catalog))
+        .map(|slot| (catalog[slot].timestamp, slot))
 }
 
 /// Whether another record has a say in which ancestors of `descendant` are beaten.
