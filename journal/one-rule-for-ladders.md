@@ -45,7 +45,7 @@ That needs a third stored value. An arming or a copy whose parents had already c
 
 ## Side members
 
-Rule 1 says that a side member does not price a ladder. One promise stands against that: [a rival of a side member is outbid](bugs/rival-of-a-side-member-stops-a-ladder.md) by the cheapest rung that can, and a case has checked it since that bug. The wallet saved that member too, and nothing else can pay for it. So that stays. Its feerate, its lock, the floor and a pin beyond every rung no longer count.
+Rule 1 says that a side member does not price a ladder. One promise stands against that: [a rival of a side member is outbid](bugs/rival-of-a-side-member-stops-a-ladder.md) by the cheapest rung that can, and a case has checked it since that bug. The wallet saved that member too, and nothing else can pay for it. So that stays, [though only from the first rung](bugs/returning-rival-of-a-side-member-tops-a-ladder.md). Its feerate, its lock, the floor and a pin beyond every rung no longer count.
 
 | Option | |
 |---|---|

@@ -22,9 +22,9 @@ A pooled rung that pays as much as the rivals of a side member does not outbid t
 | Option | Against |
 |---|---|
 | Do not climb if this pool would keep the side member out | The first guess, from the first record. The case's control then overpaid too, with room in every pool. |
-| [Other ways](returning-rival-of-a-side-member-tops-a-ladder.md#options) | They need state, a new field, or a promise taken back. |
+| [Other ways](returning-rival-of-a-side-member-tops-a-ladder.md#fix) | They need state, a new field, or a promise taken back. |
 | **Compare the rival with the rung** | Chosen. It needs no state. |
 
 ## Cost
 
-A rival that pays more than the rung [can still cost more than one climb](returning-rival-of-a-side-member-tops-a-ladder.md). A side member stays out behind a rival that pays less than the rung. A wallet that needs it confirmed gives it a ladder of its own. A builder of f7429a71 still gives the old advice.
+A rival that pays more than the rung could still cost more than one climb, until [a later fix](returning-rival-of-a-side-member-tops-a-ladder.md). A side member stays out behind a rival that pays less than the rung. A wallet that needs it confirmed gives it a ladder of its own. A builder of f7429a71 still gives the old advice.

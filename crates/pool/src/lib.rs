@@ -88,7 +88,7 @@ pub use member::{Member, MemberOutcome};
 pub use passed_over::BlockEvidence;
 pub use pool::{Pool, Stats, Totals};
 pub use reads::{Chunk, ChunkCursor, Entry};
-pub use refusal::{Advice, Reason, Refusal};
+pub use refusal::{Advice, Bump, Reason, Refusal};
 pub use restoration::{MAX_VACANCIES, Vacancies};
 pub use sat_rate::SatRate;
 pub use survey::{Listing, Survey};

@@ -47,9 +47,24 @@ pub struct Advice {
     pub indirect: Range<u16>,
     /// The positions of those that another conflict spends from.
     pub parents: Range<u16>,
-    /// If several of the offered transactions are childless, what the last of those must add to its fee. It is 0 if
-    /// no fee of that one is known to help.
-    pub bump_sat: Option<u64>,
+    /// Present if several of the offered transactions are childless.
+    pub bump: Option<Bump>,
+}
+
+/// What the last childless transaction of a refused offer must add to its fee.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Bump {
+    /// It is 0 if no fee of that one is known to help.
+    pub sat: u64,
+    /// Whether the builder holds that one, so that this is only for the others.
+    pub is_held: bool,
+}
+
+impl Bump {
+    /// For a transaction that is not known to be held.
+    pub fn of(sat: u64) -> Self {
+        Self { sat, is_held: false }
+    }
 }
 
 impl Refusal {
@@ -72,7 +87,7 @@ impl Refusal {
 
     /// What the last childless transaction must add to its fee. In a ladder's package that is the rung.
     pub fn bump_sat(&self) -> Option<u64> {
-        self.advice.bump_sat.or(self.shortfall_sat).filter(|sat| *sat > 0)
+        self.advice.bump.map(|bump| bump.sat).or(self.shortfall_sat).filter(|sat| *sat > 0)
     }
 
     /// A refusal for the fault of `tx`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_chain::table::ShardedMap;
 use ferro_chain::{ChainView, Tx, Txid};
-use ferro_pool::{Advice, Pool, Reason, Refusal};
+use ferro_pool::{Advice, Bump, Pool, Reason, Refusal};
 use ferro_relay::intake::{Arrival, Origin, Outcome, Verdict};
 use ferro_relay::{childless, connected_parts};
 use ferro_wire::carry::{Key, Request};
@@ -111,7 +111,10 @@ impl Judge {
                 offer.answer = Answer::Later;
             }
             Answer::Holding | Answer::Later => {}
-            Answer::Refused(ref refusal) => {
+            Answer::Refused(ref mut refusal) => {
+                if let Some(bump) = refusal.advice.bump.as_mut().filter(|bump| bump.sat > 0) {
+                    bump.is_held = offer.childless.last().is_some_and(|it| cx.pool.contains(it));
+                }
                 let is_awaited = offer.is_large && ends_with_a_hint(refusal.reason);
                 let add = if is_awaited { Watches::promise_hint } else { Watches::watch_for_hint };
                 for txid in offer.childless.iter().rev().take(AWAITED).chain(&offer.blockers) {
@@ -260,7 +263,7 @@ impl Offer {
                 self.answer = Answer::Holding;
             }
         } else {
-            refusal.advice.bump_sat = Some(self.bump_sat.unwrap_or(0));
+            refusal.advice.bump = Some(Bump::of(self.bump_sat.unwrap_or(0)));
         }
     }
 
@@ -273,7 +276,7 @@ impl Offer {
             && matches!(self.answer, Answer::Refused(_))
             && let Some(sat) = refusal.bump_sat().filter(is_less)
         {
-            (refusal.shortfall_sat, refusal.advice.bump_sat) = (None, Some(sat));
+            (refusal.shortfall_sat, refusal.advice.bump) = (None, Some(Bump::of(sat)));
             (self.bump_sat, self.answer) = (Some(sat), Answer::refused(&refusal));
             self.blockers.splice(..0, refusal.conflicts.into_iter().take(MAX_TXIDS));
             self.blockers.truncate(2 * MAX_TXIDS);
@@ -284,7 +287,7 @@ impl Offer {
     fn withdraw_advice(&mut self) {
         self.bump_sat = None;
         if let Answer::Refused(refusal) = &mut self.answer {
-            refusal.advice.bump_sat = refusal.advice.bump_sat.and(Some(0));
+            refusal.advice.bump = refusal.advice.bump.and(Some(Bump::of(0)));
         }
     }
 
@@ -295,7 +298,7 @@ impl Offer {
             && !refusal.conflicts.iter().any(|txid| pool.contains(txid))
         {
             refusal.conflicts.clear();
-            refusal.advice = Advice { bump_sat: refusal.advice.bump_sat, ..Advice::default() };
+            refusal.advice = Advice { bump: refusal.advice.bump, ..Advice::default() };
         }
     }
 

@@ -50,7 +50,7 @@ impl Pool {
             start(Role::RivalWithChild)..start(Role::Other),
         ]
         .map(|range| if range.is_empty() { 0..0 } else { range });
-        Advice { indirect, parents, bump_sat: None }
+        Advice { indirect, parents, bump: None }
     }
 
     /// Whether a pooled transaction pays as much as these together.

@@ -36,7 +36,7 @@ pub use work::Sender;
 
 use crate::eviction::Outlook;
 use crate::stored::{Locks, Stored};
-use crate::{AddCause, Pool, Refusal, RemoveCause};
+use crate::{AddCause, Bump, Pool, Refusal, RemoveCause};
 
 /// After this many transactions have been staged for one package, only two ways are still tried:
 /// swapping all its lighter witnesses, and swapping none. Otherwise a refused package with 63
@@ -314,8 +314,9 @@ impl Pool {
         let chosen = self.choose((&resolved, &mut proposals), outlook, payer, options);
         let chosen = chosen.map_err(|mut refusal| {
             if only_child.is_none() && options.wants_advice() {
-                refusal.advice.bump_sat =
-                    self.quote_last_child((package, &refusal.conflicts), chain, outlook, quote_ops);
+                refusal.advice.bump = self
+                    .quote_last_child((package, &refusal.conflicts), chain, outlook, quote_ops)
+                    .map(Bump::of);
             }
             refusal
         })?;

@@ -8,6 +8,7 @@ use super::climb::Climb;
 use super::fellows::Fellows;
 use super::payments::Payments;
 use super::prospects::{is_for_the_floor, rivals_in};
+use super::rule::pays_for_side_members;
 use crate::context::Context;
 use crate::record::Record;
 
@@ -47,6 +48,11 @@ impl Hearing<'_> {
         // A price that no rung meets is ignored: climbing would only cost more once the pin is gone. A refusal
         // with no quote may be for such a price.
         let rung_to_pay = |refusal: &Refusal| {
+            if refusal.advice.bump.is_some_and(|bump| bump.is_held)
+                && !pays_for_side_members(climb.least())
+            {
+                return None;
+            }
             let needed_sat = fees_sat[shown]?.saturating_add(refusal.bump_sat()?);
             fees_sat.iter().position(|fee_sat| fee_sat.is_some_and(|fee_sat| fee_sat >= needed_sat))
         };

@@ -6,6 +6,12 @@
 /// Only the top rung will do from this many blocks before the deadline.
 pub(crate) const BLOCKS_ON_TOP: u32 = 2;
 
+/// Whether a ladder whose lowest rung that will do is `least` may pay more to bring in a side member. No rung's fee
+/// protects that member, so its rival can come back for nothing. It is worth one climb at most: that from the first rung.
+pub(super) fn pays_for_side_members(least: usize) -> bool {
+    least == 0
+}
+
 /// Where a ladder stands. Rungs are numbered from 0, cheapest first.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Ladder {
@@ -153,11 +159,11 @@ fn search(
         first = first.or((found != Prospect::Closed).then_some(rung));
         match found {
             Prospect::Closed | Prospect::Barred => {}
-            Prospect::NextBlock { leaves_rival: false } | Prospect::Needless => {
-                return decided(rung, Reason::NextBlock, true);
-            }
-            Prospect::NextBlock { leaves_rival: true } => {
+            Prospect::NextBlock { leaves_rival: true } if pays_for_side_members(least) => {
                 beside_rival = beside_rival.or(Some(rung))
+            }
+            Prospect::NextBlock { .. } | Prospect::Needless => {
+                return decided(rung, Reason::NextBlock, true);
             }
             Prospect::LaterBlock => acceptable = Some(rung),
             Prospect::Outbid { is_parent_replaced }

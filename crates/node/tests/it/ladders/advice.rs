@@ -64,6 +64,23 @@ fn a_rival_of_a_side_member_is_outbid_by_the_cheapest_rung_that_can_or_not_at_al
 }
 
 #[test]
+fn a_side_members_rival_that_only_builders_have_raises_only_the_first_rung() {
+    for has_courier in [true, false] {
+        let mut world = world(has_courier, 64);
+        let (parent, rungs) = (world.parent.clone(), world.rungs.clone());
+        submit(&mut world, &[&parent, &pay(Utxo::of(&parent, 1), 7_000)], rungs);
+        for rival_sat in [9_500, 10_500, 11_500] {
+            world.pool_only_at(&[0, 1], &[vec![pay(Utxo::of(&parent, 1), rival_sat)]]);
+            world.run_s(10);
+            assert_eq!(world.rung_at(0), Some(9), "{has_courier} {rival_sat}");
+        }
+        world.pool_only_at(&[0, 1], &[vec![pay(Utxo::of(&parent, 0), 10_500)]]);
+        world.run_s(10);
+        assert!(world.rung_at(0) > Some(9), "a rival of the rung is outbid: {has_courier}");
+    }
+}
+
+#[test]
 fn a_blocked_side_member_does_not_hide_the_price_of_the_rungs_own_rival() {
     for is_locked in [false, true] {
         let mut world = world(true, 64);

@@ -82,7 +82,7 @@ impl Case {
     }
 
     /// What it has sent, what the builders ask and what blocks have passed over is owed. Beyond that it pays only
-    /// what the next block costs.
+    /// what the next block costs, and from its first rung for a side member.
     fn check_pays_least(&self, decision: Decision, sent: usize) {
         let Self { ladder, evidence, prospects, .. } = self;
         let passed_over_to = if decision.counts_blocks { evidence.passed_over_to } else { 0 };
@@ -94,10 +94,9 @@ impl Case {
         let in_reach = |rung: &usize| wait_at.is_none_or(|at| *rung < at);
         let whole = first(|it| {
             matches!(it, Prospect::NextBlock { leaves_rival: false } | Prospect::Needless)
-        })
-        .filter(in_reach);
-        let cheapest =
-            whole.or(first(|it| matches!(it, Prospect::NextBlock { .. })).filter(in_reach));
+        });
+        let any = first(|it| matches!(it, Prospect::NextBlock { .. } | Prospect::Needless));
+        let cheapest = whole.filter(|rung| owed == 0 && in_reach(rung)).or(any.filter(in_reach));
         let is_right = match cheapest {
             Some(rung) => decision.rung == rung && decision.counts_blocks | !self.is_unhindered(),
             // A climb that gets nothing into a pool would only raise the price of coming back.

@@ -57,7 +57,7 @@ fn a_bystander_that_reaches_the_builder_first_starts_no_fight() {
 fn a_bystander_that_never_reaches_the_node_starts_no_fight() {
     // A bystander, a rival, and a pin on the other ladder's rung.
     let rungs = [(0..2, 0..0), (0..1, 0..0), (0..2, 0..1)].map(|(indirect, parents)| {
-        rung_beside_a_builders_bystander(false, Advice { indirect, parents, bump_sat: None })
+        rung_beside_a_builders_bystander(false, Advice { indirect, parents, ..Advice::default() })
     });
     assert_eq!(rungs, [0, 2, 2]);
 }
