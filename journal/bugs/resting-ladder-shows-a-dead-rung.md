@@ -21,4 +21,4 @@ Such a ladder rests on the rung that has confirmed, or else on the highest that 
 
 ## Cost
 
-None is known. One case remains [a lead](../runs/histories.md#left-open): a group's member shows no higher rung until its log has the climb, even one that has confirmed.
+None is known. [A member's form](member-shows-a-dead-rung.md) was fixed later.

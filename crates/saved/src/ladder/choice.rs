@@ -4,11 +4,10 @@ use ferro_pool::blockers::Blockers;
 
 use super::Alarm;
 use super::awaited::Awaited;
-use super::climb::Climb;
+use super::climb::{Climb, has_confirmed};
 use super::outcome::Choice;
 use super::prospects::{Contender, Prospects};
 use super::rule::{Decision, GoalState, Prospect, Reason, decide};
-use crate::chain_status::RungOutlook;
 use crate::context::Context;
 
 /// Brings `climb` up to date with the blocks, the deadline and the pool, and picks the rung to show.
@@ -34,11 +33,11 @@ pub(crate) fn review(ladder: &Contender<'_>, climb: &mut Climb, cx: &mut Context
 
 /// The rung that it shows, unless the chain has closed that. Then the one that has confirmed, or the next below that can.
 fn rung_to_rest_on(shown: usize, Contender { record, outlook, .. }: &Contender<'_>) -> usize {
-    let has_confirmed = |rung: usize| {
-        let RungOutlook { unconfirmed, withheld, .. } = &outlook.rungs[rung];
-        !unconfirmed.iter().chain(withheld).any(|tx| *tx == record.rungs()[rung].child)
-    };
-    outlook.choices().filter(|rung| *rung <= shown || has_confirmed(*rung)).last().unwrap_or(shown)
+    outlook
+        .choices()
+        .filter(|rung| *rung <= shown || has_confirmed(*rung, record, outlook))
+        .last()
+        .unwrap_or(shown)
 }
 
 /// The changes of the price and of the pool after which the decision could be another.

@@ -16,6 +16,7 @@ use super::goal::Goal;
 use super::outcome::Choice;
 use super::rule::{AtBuilders, BLOCKS_ON_TOP, Decision, Evidence, GoalState, Ladder, Reason};
 use super::trust::Trust;
+use crate::chain_status::{Outlook, RungOutlook};
 use crate::context::Context;
 use crate::disk::progress::Progress;
 use crate::reached::Reached;
@@ -104,8 +105,9 @@ impl Climb {
     }
 
     /// The highest rung that it costs nothing to show, since this node or another has sent it.
-    pub fn known(&self, record: &Record, cx: &Context<'_>) -> usize {
-        pooled_rung(record, cx).unwrap_or(0).max(self.shown())
+    pub fn known(&self, record: &Record, outlook: &Outlook, cx: &Context<'_>) -> usize {
+        let confirmed = outlook.choices().find(|rung| has_confirmed(*rung, record, outlook));
+        confirmed.or_else(|| pooled_rung(record, cx)).unwrap_or(0).max(self.shown())
     }
 
     pub fn rung_count(&self) -> usize {
@@ -389,6 +391,12 @@ impl Climb {
     fn lone_reach(&mut self) -> u8 {
         *self.progress.lone_reach.get_or_insert((self.progress.shown + self.top).div_ceil(2))
     }
+}
+
+/// Whether the chain has this rung. Its ladder stays open for as long as a side member does.
+pub(super) fn has_confirmed(rung: usize, record: &Record, outlook: &Outlook) -> bool {
+    let RungOutlook { unconfirmed, withheld, .. } = &outlook.rungs[rung];
+    !unconfirmed.iter().chain(withheld).any(|tx| *tx == record.rungs()[rung].child)
 }
 
 /// The rung of a ladder that is in the pool, if any.

@@ -33,7 +33,7 @@ impl Consent {
         log: &dyn Log,
         cx: &Context<'_>,
     ) -> Self {
-        let mut highest = climb.known(record, cx).max(entry.logged_rung.into());
+        let mut highest = climb.known(record, outlook, cx).max(entry.logged_rung.into());
         let has_leader = log.leader().is_some();
         // A call can come from a wallet that has seen a block which this member has not even heard of. So a ladder that
         // has yet to climb waits until a builder has named no higher tip.

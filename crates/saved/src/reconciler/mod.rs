@@ -556,7 +556,7 @@ impl Reconciler {
         let is_pressing = self.ladders.urgency(slot) == Urgency::Pressing;
         if !is_pressing
             && self.incomplete.is_some_and(|mark| mark.doubts(entry.serial))
-            && let rung = climb.known(record, cx)
+            && let rung = climb.known(record, outlook, cx)
             && climb.trust.suspects_bump(record, &outlook.rungs[rung].unconfirmed, cx)
         {
             if climb.trust.is_uncontested() {

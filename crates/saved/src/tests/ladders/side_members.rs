@@ -28,6 +28,18 @@ fn a_rung_that_pays_as_much_as_a_side_members_rival_does_not_outbid_it() {
 }
 
 #[test]
+fn only_the_first_rung_is_left_for_a_side_members_rival() {
+    for mut rig in [Rig::new(Limits::default()), relay(), Rig::leader()] {
+        let (parent, rungs) = with_side_member(&mut rig);
+        for fee_sat in [2_500, 4_500, 4_501, 9_000] {
+            rig.relay(&[&spend(&[Utxo::of(&parent, 0)], fee_sat).build()]);
+            rig.settle();
+            assert_eq!(rig.place_of(&rungs).0, 2, "{fee_sat}");
+        }
+    }
+}
+
+#[test]
 fn a_ladder_whose_goal_has_confirmed_rests_on_a_rung_that_the_chain_allows() {
     for confirmed in [0, 1, 3] {
         for mut rig in [Rig::new(Limits::default()), relay(), Rig::leader()] {
@@ -38,4 +50,13 @@ fn a_ladder_whose_goal_has_confirmed_rests_on_a_rung_that_the_chain_allows() {
             assert_eq!(rig.place_of(&rungs), (confirmed, PackageState::Pooled));
         }
     }
+}
+
+#[test]
+fn a_member_without_a_leader_shows_a_rung_that_has_confirmed_above_the_logged_one() {
+    let mut rig = Rig::leader();
+    let (parent, rungs) = with_side_member(&mut rig);
+    rig.lead(false);
+    rig.mine(&[&parent, &rungs[3]]);
+    assert_eq!(rig.place_of(&rungs), (3, PackageState::Pooled));
 }
