@@ -57,3 +57,16 @@ fn a_parent_that_a_rival_keeps_out_is_missing() {
     rig.mine(&[&spend(&[coin(2)], 500).build()]);
     assert_eq!(rig.state(&funded(1_000).build()), Some(Pooled));
 }
+
+#[test]
+fn a_parent_that_has_just_fired_and_is_kept_out_counts_as_pooled() {
+    let claim = spend(&[Utxo::of(&cheat(), 0)], 500).build();
+    let sweep = spend(&[Utxo::of(&claim, 0)], 50_000).build();
+    for mut rig in lone_and_leader().map(|rig| rig.into_relay(true)) {
+        rig.arm(package(&claim));
+        rig.arm(package(&sweep));
+        rig.confirm_the_cheat();
+        rig.finish();
+        assert_eq!(rig.state(&sweep), Some(Pooled));
+    }
+}
