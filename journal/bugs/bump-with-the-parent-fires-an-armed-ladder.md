@@ -29,4 +29,4 @@ Waiting for every call in the line was tried, and cured only the case with a lea
 
 If the leader is alive and does not act, a follower shows a fresh firing's top rung up to 2 s later. While a bump is parked, the armed ladder that it ends does not meet its deadline.
 
-One form is left. If gossip brings a follower the parent before it has applied the entry, and the bump is a ladder that starts lower, the ended record can replace that first rung. The ladder then pays one replacement more than the wallet had armed.
+[Another form](follower-fires-over-a-bump-that-gossip-brings-first.md) was fixed later.

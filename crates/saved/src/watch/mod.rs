@@ -18,6 +18,7 @@ mod armed;
 mod armed_page;
 mod changes;
 mod codec;
+mod contests;
 mod deadline;
 mod draft;
 mod ended;

@@ -17,6 +17,7 @@ use ferro_wire::Moment;
 use super::adoption::is_needless;
 use super::armed::Lock;
 use super::codec::Codec;
+use super::contests::Contests;
 use super::deadline::count_start;
 use super::parents::Parents;
 use super::request::{Source, Step, WatchChange};
@@ -51,6 +52,7 @@ pub(super) struct Waking {
     held_until: Moment,
     /// The rows that wait for a call which is about to end them, or for a parent's reconciliation, and when they are next checked.
     put_off: (BTreeSet<Slot>, Moment),
+    contests: Contests,
 }
 
 /// The parts that a check works on.
@@ -63,8 +65,8 @@ pub(super) struct Parts<'a> {
 
 impl Waking {
     pub fn new(keep_blocks: u32) -> Self {
-        let (alarms, round, held_until, put_off) = Default::default();
-        Self { alarms, round, keep_blocks, held_until, put_off }
+        let (alarms, round, held_until, put_off, contests) = Default::default();
+        Self { alarms, round, keep_blocks, held_until, put_off, contests }
     }
 
     /// After a reorganization, any lock may end sooner, and any funding be unspent.
@@ -210,7 +212,10 @@ impl Waking {
             Some(_) if is_awaiting => {}
             Some(Lock::Height(height)) => _ = self.alarms[0].insert((height, slot)),
             Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
-            None if parents.is_unjudged || parts.calls.is_ending(&fired, parts.reconciler, cx) => {
+            None if parents.is_unjudged
+                || parts.calls.is_ending(&fired, parts.reconciler, cx)
+                || self.contests.awaits_log(row.serial, &arming, cx) =>
+            {
                 self.put_off.0.insert(slot);
             }
             None => {

@@ -141,3 +141,31 @@ fn a_stream_of_disarmings_keeps_no_other_firing_out_of_the_log() {
     let stats = group.rig.node(leader).saved_stats();
     assert_eq!((stats.parked, stats.pooled), (0, 1));
 }
+
+#[test]
+fn a_follower_that_gossip_reaches_before_the_log_fires_no_package_over_the_ladder_that_ends_it() {
+    for (delay_ms, cheat_sat) in [(21, 500), (21, 5_000), (200, 500), (200, 5_000)] {
+        let (mut group, cheat) = (Group::new(15), spend(Utxo::genesis(1), cheat_sat));
+        let (rungs, justice) = (rungs_on(&Utxo::of(&cheat, 0)), spend(Utxo::of(&cheat, 0), 5_000));
+        group.arm(Arming { txs: vec![justice], ladder: None, funding: None, rung_is_goal: false });
+        group.run_ms(500);
+        group.rig.group_delay = Some(Duration::from_millis(delay_ms));
+        let Call::Ladder(ladder) = ladder(&rungs, 99) else { unreachable!() };
+        group.call_leader(Call::Ladder(LadderSubmission { parents: vec![cheat], ..ladder }));
+        group.run_ms(5_000);
+        assert_eq!(group.shown(&rungs), Some(0), "{delay_ms} {cheat_sat}");
+    }
+}
+
+#[test]
+fn a_follower_that_alone_has_the_parent_and_a_rival_fires_all_the_same() {
+    let (mut group, cheat) = (Group::new(16), spend(Utxo::genesis(1), 500));
+    let [rival, justice] = [1_000, 5_000].map(|fee_sat| spend(Utxo::of(&cheat, 0), fee_sat));
+    let txs = vec![justice.clone()];
+    group.arm(Arming { txs, ladder: None, funding: None, rung_is_goal: false });
+    group.run_ms(500);
+    group.rig.carries_gossip = false;
+    group.rig.push_as_stranger(group.roles()[1], &[vec![cheat, rival]]);
+    group.run_ms(2_000);
+    assert_eq!(group.shown(&[justice]), Some(0));
+}
