@@ -47,6 +47,8 @@ pub struct Row {
     pub is_restored: bool,
     /// The parent from which a ladder's deadline is counted, if the model knows that.
     pub counts_from: Option<Txid>,
+    /// The `blocks` of the last arming that has fired.
+    pub fired_blocks: Option<u32>,
 }
 
 pub enum RowCall {
@@ -131,6 +133,9 @@ impl History {
             }
             RowCall::Disarm(funding) => {
                 self.armings.disarmed.push((funding, outcome));
+                let is_alone = is_sure && self.span.actions == 1;
+                let rows = self.armings.rows.iter_mut().filter(|row| row.funding() == funding);
+                rows.for_each(|row| row.take_back_blocks(is_alone));
                 self.end_rows(|row| is_sure && row.funding() == funding);
             }
             RowCall::Watch(coin, is_watched) => {
@@ -155,14 +160,49 @@ impl History {
     }
 
     pub fn observe_rows(&mut self) {
-        let (rig, subject) = (&self.rig, self.setup.subject());
-        for host in (subject..rig.hosts.len()).filter(|host| rig.is_running(*host)) {
-            let rows = self.armings.rows.iter_mut();
-            for row in rows.filter(|row| row.is_due(rig.node(host), &self.ledger)) {
-                row.was_due |= host == subject && !row.is_gone();
-                row.due_at.insert(host);
+        let subject = self.setup.subject();
+        let hosts =
+            Vec::from_iter((subject..self.rig.hosts.len()).filter(|it| self.rig.is_running(*it)));
+        for host in hosts {
+            // A row that fires can make another due.
+            let mut sleeping = Vec::from_iter(0..self.armings.rows.len());
+            let mut count = usize::MAX;
+            while std::mem::replace(&mut count, sleeping.len()) > sleeping.len() {
+                sleeping.retain(|at| {
+                    let is_due = self.is_due(&self.armings.rows[*at], &[], self.rig.node(host));
+                    let row = &mut self.armings.rows[*at];
+                    row.was_due |= is_due && host == subject && !row.is_gone();
+                    row.due_at.extend(is_due.then_some(host));
+                    !is_due
+                });
             }
         }
+    }
+
+    /// Whether its parents are pooled, kept out, confirmed or among `more`, and its locks have ended.
+    pub fn is_due(&self, row: &Row, more: &[Tx], node: &Node) -> bool {
+        let is_ready = |(coin, sequence): (OutPoint, u32)| match sequence {
+            _ if coin.txid == *GENESIS_TXID || row.record.holds(&coin.txid) => true,
+            1 => self.ledger.confirmed_height(&coin.txid).is_some(),
+            _ => self.exists(&coin.txid, node) || more.iter().any(|tx| tx.txid() == coin.txid),
+        };
+        row.record.rungs[0].members.iter().all(|tx| {
+            tx.lock_time() <= self.ledger.height()
+                && tx.outpoints().zip(tx.sequences()).all(is_ready)
+        })
+    }
+
+    /// The node's word that a transaction is only kept out counts if the model has a record that can hold it.
+    fn exists(&self, txid: &Txid, node: &Node) -> bool {
+        let has_fired = |row: &&Row| !row.is_gone() && (row.was_due || !row.due_at.is_empty());
+        let is_saved = |tx: Tx| {
+            self.records.live().any(|record| record.holds(txid) || record.knows(&tx))
+                || self.armings.rows.iter().filter(has_fired).any(|row| row.record.holds(txid))
+                || self.records.leftovers.may_hold(txid)
+        };
+        node.pool().contains(txid)
+            || self.ledger.confirmed_height(txid).is_some()
+            || node.unconfirmed_txs()(*txid).is_ok_and(|tx| tx.is_some_and(is_saved))
     }
 
     fn arm_new(&mut self) {
@@ -177,7 +217,7 @@ impl History {
         };
         let record = Record { presence: Presence::gone(Cause::NeverSaved), ..record };
         let mut awaited = Vec::from_iter(outside_parents(&record.rungs[0].members));
-        awaited.retain(|txid| !exists(txid, self.node(), &self.ledger));
+        awaited.retain(|txid| !self.exists(txid, self.node()));
         self.tell(|history| {
             let blocks = arming.ladder.as_ref().map(|ladder| ladder.1);
             format!("  arm {}, blocks {blocks:?}", record.describe(&history.catalog))
@@ -197,6 +237,7 @@ impl History {
                 has_tombstone: false,
                 is_restored: false,
                 counts_from: awaited.first().copied(),
+                fired_blocks: None,
             });
         }
         let row = &mut rows[at];
@@ -277,36 +318,25 @@ impl Row {
         self.arming.funding.expect("the model always names it")
     }
 
+    /// An arming that is disarmed in its sleep leaves a fired record the `blocks` that it had.
+    fn take_back_blocks(&mut self, is_sure: bool) {
+        let is_asleep = is_sure && self.presence == Presence::Saved && !self.was_due;
+        let has_row = !self.is_gone();
+        match self.arming.ladder.as_mut().zip(self.fired_blocks) {
+            Some(((_, blocks), old)) if is_asleep => *blocks = old,
+            Some(((_, blocks), old)) if has_row && *blocks != old => self.counts_from = None,
+            _ => {}
+        }
+    }
+
     /// The node may or may not have it.
     pub fn doubt(&mut self, cause: Presence) {
         let lasts = [self.presence, cause].contains(&Presence::InDoubt);
         self.presence = if lasts { Presence::InDoubt } else { Presence::Unknown };
-    }
-
-    /// Whether its parents are pooled, kept out or confirmed, and its locks have ended.
-    pub fn is_due(&self, node: &Node, ledger: &Ledger) -> bool {
-        self.is_due_with(&[], node, ledger)
-    }
-
-    /// The same, if the pool had `more`.
-    pub fn is_due_with(&self, more: &[Tx], node: &Node, ledger: &Ledger) -> bool {
-        let is_ready = |(coin, sequence): (OutPoint, u32)| match sequence {
-            _ if coin.txid == *GENESIS_TXID || self.record.holds(&coin.txid) => true,
-            1 => ledger.confirmed_height(&coin.txid).is_some(),
-            _ => exists(&coin.txid, node, ledger) || more.iter().any(|tx| tx.txid() == coin.txid),
-        };
-        self.record.rungs[0].members.iter().all(|tx| {
-            tx.lock_time() <= ledger.height() && tx.outpoints().zip(tx.sequences()).all(is_ready)
-        })
     }
 }
 
 pub fn outside_parents(txs: &[Tx]) -> impl Iterator<Item = Txid> {
     let parents = txs.iter().flat_map(Tx::outpoints).map(|coin| coin.txid);
     parents.filter(|txid| *txid != *GENESIS_TXID && txs.iter().all(|tx| tx.txid() != *txid))
-}
-
-fn exists(txid: &Txid, node: &Node, ledger: &Ledger) -> bool {
-    node.unconfirmed_txs()(*txid).is_ok_and(|tx| tx.is_some())
-        || ledger.confirmed_height(txid).is_some()
 }

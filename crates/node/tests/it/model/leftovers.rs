@@ -52,6 +52,11 @@ impl Leftovers {
         self.left.iter().any(|(whole, left)| whole != part && has_all(left))
     }
 
+    /// Whether a remainder may have this transaction.
+    pub fn may_hold(&self, txid: &Txid) -> bool {
+        self.left.iter().any(|(_, left)| left.contains(txid))
+    }
+
     pub fn is_double_spent(&self, tx: &Tx) -> bool {
         let mut spenders = tx.outpoints().flat_map(|coin| self.spenders.get(&coin)).flatten();
         spenders.any(|txid| *txid != tx.txid())

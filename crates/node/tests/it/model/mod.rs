@@ -74,15 +74,15 @@ fn a_ladder_bears_hardships_among_liars() {
 fn seeds_that_once_failed_pass() {
     let seeds = include_str!("failed-seeds.txt").split_whitespace();
     replay::<History>(&Vec::from_iter(seeds.map(|seed| seed.parse().expect("a number"))));
-    replay::<Tower>(&[510, 566, 3_082, 5_472, 5_663, 5_773, 10_704, 22_854, 500_293, 500_447]);
+    replay::<Tower>(&[
+        510, 566, 3_082, 5_472, 5_663, 5_773, 10_704, 22_854, 500_254, 500_293, 500_447, 500_475,
+    ]);
     replay::<Twins>(&[819, 3_322, 3_372, 3_413, 11_363, 14_574, 20_030, 20_151]);
 }
 
 #[test]
-#[should_panic(expected = "known bug rival-makes-an-abandoned-parent-beaten")]
 fn a_rival_beats_no_parent_that_was_abandoned() {
-    let outcome = std::panic::catch_unwind(|| replay::<Twins>(&[500_708]));
-    assert!(outcome.is_ok(), "known bug rival-makes-an-abandoned-parent-beaten");
+    replay::<Twins>(&[500_708]);
 }
 
 impl Trial for History {

@@ -22,7 +22,7 @@ impl History {
         let has_evicted = changes.any(|pair| pair[1].floor.cmp_rate(pair[0].floor).is_gt());
         let passers = has_evicted.then(|| self.span.arrivals.concat());
         for row in &mut rows {
-            let was_due = |more: &Vec<Tx>| row.is_due_with(more, self.node(), &self.ledger);
+            let was_due = |more: &Vec<Tx>| self.is_due(row, more, self.node());
             row.was_due |= !row.is_gone() && passers.as_ref().is_some_and(was_due);
             if std::mem::take(&mut row.is_restored) && self.may_be_forgotten(row) {
                 row.doubt(if self.has_disk_recovered() {
@@ -78,6 +78,9 @@ impl History {
             // A row that has fired is not listed, but a disk that takes no writes still has it.
             let may_linger = row.was_due && !self.has_disk_recovered();
             let row = &mut self.armings.rows[at];
+            if row.was_due && blocks.is_none() {
+                row.fired_blocks = row.arming.ladder.as_ref().map(|ladder| ladder.1);
+            }
             row.was_due = may_linger;
             row.presence = match blocks {
                 _ if row.presence == Presence::InDoubt => Presence::InDoubt,
@@ -106,7 +109,7 @@ impl History {
             Some(blocks) if row.counts_from.is_some() && is_owed && blocks != own_blocks => {
                 "an armed ladder has the wrong blocks"
             }
-            Some(_) if is_owed && !is_saved && row.is_due(self.node(), &self.ledger) => {
+            Some(_) if is_owed && !is_saved && self.is_due(row, &[], self.node()) => {
                 "an armed record does not fire"
             }
             None if is_owed && !(row.was_due && is_saved) => "an armed record is lost",
