@@ -192,8 +192,13 @@ def is_taken(said):
     return said.startswith(('["success"', '"t'))
 
 
+def is_refusal(said):
+    """Whether that is a verdict against a transaction or a package."""
+    return said.startswith(("[-25", "[-26", '["')) and not is_taken(said)
+
+
 def are_alike(one, other):
-    return one == other or json.dumps(SOME_REFUSAL) in (one, other) and not any(is_taken(it) or it.startswith("[-20") for it in (one, other))
+    return one == other or json.dumps(SOME_REFUSAL) in (one, other) and (is_refusal(one) or is_refusal(other))
 
 
 def specs_in(value):
@@ -329,7 +334,7 @@ def batches_differ(side, cast, steps):
 def one_batch_fails(side, cast, story):
     answers = side.make(cast, story)
     for call, said in zip(story, answers, strict=True):
-        if said.startswith(("[-20", "[-28")):
+        if said.startswith(("[-20", "[-28", json.dumps(SOME_REFUSAL))):
             return f"in one batch, {call} got {said}"
     view = side.settled_view(cast)
     for call, said in {channel_of(call): (call, said) for call, said in zip(story, answers, strict=True)}.values():

@@ -62,16 +62,26 @@ class LadderChecks(Truth):
         rung_at = {price: self.rung_for(ladder, price * 1.1) for price in {price for _, price in prices}}
         steps += [(t, rung_at[price]) for t, price in prices]
         for f in foes:
-            then = [self.tx[t] for t in foes if self.sent[t] <= self.sent[f]]
+            # Only the first rung is left for a side member's rival. The next one must then replace that rung too.
+            counts = foes if self.sent[f] < self.has_left_first_rung(ladder) else foes & ladder.foes
+            if f not in counts:
+                continue
+            then = [self.tx[t] for t in counts if self.sent[t] <= self.sent[f]]
             fees = sum(tx["fee"] for tx in then) + sum(self.tx[t]["size"] for t in ladder.loose | {first})
-            if not ladder.foes >= {tx["id"] for tx in then}:  # For a side member it must also replace its own rung, if that is the cheaper.
-                fees += max([fee for t in ladder.rungs if (fee := self.tx[t]["fee"]) < sum(tx["fee"] for tx in then)] + [0])
+            if not ladder.foes >= {tx["id"] for tx in then} and self.tx[first]["fee"] < sum(tx["fee"] for tx in then):
+                fees += self.tx[first]["fee"]
             steps.append((self.sent[f] - 1, self.rung_for(ladder, max(tx["fee"] / tx["vsize"] for tx in then), fees) + 1))
         allowed = 0
         for t, rung in sorted(steps, key=lambda step: step[0]):
             if t < at:
                 allowed = allowed + 1 if rung is None else max(allowed, rung)
         return allowed
+
+    def has_left_first_rung(self, ladder):
+        """When each of its nodes had told of a climb, after the last call that may have started it anew."""
+        began = max(d["end"] for d in self.saves[ladder.rungs[0]] if not self.surely_repeated(d))
+        climbs = [it for it in self.climbs[ladder.rungs[0]] if it["t"] > began]
+        return max(min([it["t"] for it in climbs if it["node"] == node] + [FOREVER]) for node in ladder.homes)
 
     def side_foes(self, ladder):
         """What replaces a side member, if the top rung can outbid it. A side member's own feerate counts for nothing."""
@@ -114,6 +124,27 @@ class LadderChecks(Truth):
         extra = [(t, first) for t, first in extra if t < sent + 3 or not self.troubles([*ladders[0].homes, *BUILDERS], sent - 12, t)]
         self.check("L7 one rival pays for one climb", not extra, foes and min(foes), lambda: (ladders[0].call["node"], sent, foes, sorted(paid)))
 
+    def keeps_up(self, ladder):
+        """At an audit the price has stood for seconds. No ladder is then left under it, on a rung that all its nodes could replace."""
+        c, top = ladder.call, ladder.rungs[-1]
+        for it, status in (pair for pair in self.said[ladder.rungs[0]] if "audit" in pair[0] and pair[0]["tip"] and pair[1]["state"] in ("pooled", "waiting")):
+            homes, chain = MEMBERS if c["node"] == "gw" else [c["node"]], self.chain(it["tip"])
+            audit = next((a for a in self.of["audit"] if a["n"] == it["audit"] and a["kind"] != "end"), None)
+            shown = next((t for t in status["txids"] if t in ladder.rungs), None)
+            if not audit or it["node"] not in homes or not shown or shown in chain or self.may_rest(c, chain) or not self.is_owed(c, top, it["t0"], it["t"]):
+                continue
+            prices = [p for n in homes for t, p in self.prices[n] if it["t0"] - 8 < t < it["t0"]]
+            if prices and c["node"] not in BUILDERS and all(audit["tests"][n].get(top, "closed") is None for n in homes):
+                family = self.ancestors(shown) - chain.keys() | {shown}
+                kin = family | {k for t in family for k in self.descendants(t) - set(ladder.rungs) if k in self.sent}
+                best = max(self.tx[t]["fee"] / self.tx[t]["vsize"] for t in kin)  # No chunk pays more than its best member.
+                self.check(
+                    "L1 a ladder rises to the price",
+                    best >= 0.9 * min(prices) or shown == top,
+                    ladder.rungs[0],
+                    lambda: (it["t"], it["node"], ladder.rungs[0], "pays", best, "of", min(prices), status),
+                )
+
     def least_price(self, pool):
         """The next block of a builder with this pool costs at least this, by its transactions that have no pooled parent."""
         alone = [self.tx[t] for t in pool if not any(parent in pool for parent, _ in self.tx[t]["ins"])]
@@ -124,8 +155,8 @@ class LadderChecks(Truth):
         return 0
 
     def ladders(self):
-        self.looks = defaultdict(list)
-        [self.looks[it["node"]].append(it) for it in self.of["look"]]
+        self.climbs = defaultdict(list)
+        [self.climbs[it["e"]["children"][0]].append(it) for it in self.of["event"] if it["e"]["event"] == "climbed" and it["e"]["rung"]]
         self.pool_prices = [(it["t0"], self.least_price(set(it["pool"]))) for n in BUILDERS for it in self.looks[n] if it["pool"]]
         seen = {}
         for it in self.rows:
@@ -161,6 +192,7 @@ class LadderChecks(Truth):
                         )
             if foes or by_hand or self.rivals(first) & above:
                 continue
+            self.keeps_up(ladder)
             highest = {}
             for it, status in sorted((pair for t in rungs for pair in self.said[t]), key=lambda pair: pair[0]["t"]):
                 k = next((rungs.index(t) for t in status["txids"] if t in rungs), None)

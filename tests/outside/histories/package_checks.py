@@ -100,7 +100,7 @@ class PackageChecks(Truth):
                 )
         shown = (0, 0)
         for it in self.of["look"]:
-            tip = it["tip"] = it["tips"][0] if it["tips"][0] == it["tips"][1] and it["tips"][0] in self.block else None
+            tip = it["tip"]
             if tip and it["pool"] is not None:
                 bad = self.is_sound(tip, it["pool"], False)
                 self.check("B1 B5 R1 pools are sound at their tip", not bad, bad, lambda: (it["t"], it["node"], bad))
@@ -187,8 +187,9 @@ class PackageChecks(Truth):
                     shown = (looks[homes[0]]["statuses"].get(c["rungs"][0], {}).get("result") or {}).get("txids", []) if rests else []
                     if set(shown) & set(c["rungs"]) and txid not in shown:
                         continue  # While its goal is confirmed it owes the rung that it shows, and no other.
-                    is_behind = kind != "end" and self.is_behind_a_ladder(c, looks[homes[0]], tip, pools)
-                    for node in (homes + BUILDERS) * (not is_behind):
+                    for node in homes + BUILDERS:
+                        if kind != "end" and self.is_behind_a_ladder(c, node, looks[node if node in homes else homes[0]], tip, pools[node]):
+                            continue
                         if kind != "end" and node not in homes and self.asks_too_much_alone(node, c, txid, looks[homes[0]]):
                             continue
                         held = txid in pools[node] or txid in c["rungs"] and pools[node] & set(c["rungs"])

@@ -46,7 +46,7 @@ class StreamChecks(Truth):
                         abandoned=lambda: any(
                             d["t0"] < it["t"] for c in saves for t in list(c["maybe"]) + [tuple(c.get("funding") or ())] for d in self.ends[home, t]
                         ),
-                        superseded=lambda: any(self.bumps(c, it["t"], True) for c in saves) or all(c["is"] == "doubt" for c in saves),
+                        superseded=lambda: any(self.bumps(c, it["t"], True) for c in saves) or self.may_be_void(txids, home, it["t"]),
                         buried=lambda: self.may_be_buried(
                             names, it["t"], min(self.o["keep"], 24 if any(c["method"] == "sendrawtransaction" for c in saves) else FOREVER)
                         ),
@@ -56,6 +56,12 @@ class StreamChecks(Truth):
                 )
             if kind not in ("missed", "spend", "delivered", "builder-refused"):
                 last[node][frozenset(txids) - set(e.get("children", [])), tuple(e.get("children", [])[:1])] = it
+
+    def may_be_void(self, txids, home, at):
+        """No call with all of these had a verdict yet, and another call at the group bears on them."""
+        own = [c for c in self.saves[txids[0]] if c["node"] == home and c["t0"] < at and set(txids) <= c["maybe"]]
+        kin = [d for c in own for t in c["maybe"] for k in self.rivals(t) | {t} for d in self.saves[k] if d is not c and d["node"] == home and d["t0"] < at]
+        return home == "gw" and bool(kin) and all(c["is"] == "doubt" or c["t"] > at for c in own)
 
     def stream_ends(self, audit, last):
         """A listener that has missed nothing knows each package's state."""

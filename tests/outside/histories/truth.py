@@ -62,7 +62,10 @@ class Truth:
                     self.ends[c["node"], c.get("txid") or tuple(c["funding"])].append(c)
         for txid, blocks in self.blocks_of.items():
             self.sent[txid] = min([b["t0"] for b in blocks if b.get("chosen", True)] + [self.sent.get(txid, FOREVER)])
-        self.prices = defaultdict(list)
+        self.prices, self.looks = defaultdict(list), defaultdict(list)
+        for it in self.of["look"]:
+            it["tip"] = it["tips"][0] if it["tips"][0] == it["tips"][1] and it["tips"][0] in self.block else None
+            self.looks[it["node"]].append(it)
         [self.prices[it["node"]].append((it["t"], it["goingprice"])) for it in self.of["price"]]
 
     def check(self, name, holds, key, say):
@@ -150,8 +153,9 @@ class Truth:
     def is_surely_superseded(self, c, d):
         if d["is"] != "ack" or d["t0"] < c["end"] or "arm" in c["method"] + d["method"] or d["maybe"] != set(d["all"]) or set(c["rungs"]) & set(d["all"]):
             return False
-        if any(it["t0"] < c["end"] for it in self.same_calls(d)):
-            return False  # It may be a repeat of a call from before `c`.
+        ends = [e for txid in d["all"] for e in self.ends[d["node"], txid] if e["is"] == "ack" and e["t"] < d["t0"]]
+        if any(it["t0"] < c["end"] and not any(it["end"] < e["t0"] for e in ends) for it in self.same_calls(d)):
+            return False  # It may be a repeat of a call from before `c`, which was not abandoned since.
         old, new = c["txs"] + c["rungs"][:1], d["txs"] + d["rungs"][-1:]
         beaten = [t for t in old if self.rivals(t) & set(new)]
         paid = sum(self.tx[t]["fee"] for t in new if t not in c["maybe"] and not any(t in self.ancestors(o) for o in old))
@@ -204,10 +208,24 @@ class Truth:
         shapes = {t: self.tx[t]["shape"] for t, _ in taken}
         return set(shapes) if all(shapes[t].get("anchor") and vout == shapes[t].get("outputs", 1) for t, vout in taken) else set()
 
+    def may_come_unconfirmed(self, c):
+        """Not each of its nodes had shown, since its last fault, a tip with those parents that no branch without them matched."""
+        if "unconfirmed" not in c:
+            other = max(b["height"] for h, b in self.block.items() if b["t0"] < c["end"] and not self.anchored(c) <= self.chain(h).keys())
+
+            def had_them(node):
+                since = max([f["end"] for f in self.troubles([node], 0, c["end"]) if f["kind"] not in ("cut", "split", "pause")] + [0])
+                return any(since < it["t0"] and it["t"] < c["t0"] and it["tip"] and self.block[it["tip"]]["height"] > other for it in self.looks[node])
+
+            c["unconfirmed"] = not all(map(had_them, MEMBERS if c["node"] == "gw" else [c["node"]]))
+        return c["unconfirmed"]
+
     def may_rest(self, c, chain):
         """Its goal may be its parents, and they are on this chain."""
         goal = self.anchored(c)
-        return bool(goal) and all(t in chain for t in goal) and not any(d.get("rung_is_goal") for d in self.surely_repeated(c) + [c])
+        if not goal or not all(t in chain for t in goal) or any(d.get("rung_is_goal") for d in self.surely_repeated(c) + [c]):
+            return False
+        return any(self.anchored(d) and self.may_come_unconfirmed(d) for d in self.saves[c["rungs"][0]] + [c] if d["node"] == c["node"])
 
     def sure_goal(self, first):
         """The parents, if they are surely the goal of every copy of the ladder with this first rung."""
@@ -232,12 +250,12 @@ class Truth:
         shown = next((k for k, t in enumerate(c["rungs"]) if t in status["txids"]), FOREVER)
         return c["rungs"].index(txid) > (shown + len(c["rungs"])) // 2
 
-    def is_behind_a_ladder(self, c, look, tip, pools):
-        """Its node or a builder refuses it for a pooled rung of another ladder of its node, and its own deadline is not near."""
+    def is_behind_a_ladder(self, c, node, look, tip, pool):
+        """By its node's `look`, `node` refuses it for a pooled rung of another ladder of its node. Its own deadline is not near."""
         if not c["rungs"] or self.block[tip]["height"] >= self.deadline(c, self.chain(tip), max) - 2:
             return False
         status = look["statuses"].get(c["rungs"][0], {}).get("result") or {}
         refusals = {self.o["ids"][it["builder"]]: it["refusal"] for it in status.get("builders", {}).get("refusing", [])}
         refusals[look["node"]] = status.get("refusal") or {}
-        others = {t for node, it in refusals.items() for t in it.get("conflicts", []) if t in pools[node]} - set(c["rungs"])
+        others = set(refusals.get(node, {}).get("conflicts", [])) & pool - set(c["rungs"])
         return any(d["node"] == c["node"] and t in d["rungs"] and not self.has_ended(d, t, look["t0"]) for t in others for d in self.saves[t])

@@ -376,7 +376,7 @@ fn a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all() 
         }
     };
     let (millis, _) = slowest_rescue_ms(fall_back);
-    assert!(millis <= 500, "{millis} ms");
+    assert!(millis <= 250, "{millis} ms");
 
     let mut network = Network::new(1, &Settings::default());
     let began_at = network.now;
