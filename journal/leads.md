@@ -4,8 +4,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Seen, and not traced
 
-- [The random histories](runs/histories.md#left-open) left three observations without a case.
-- Two of 500 fresh seeds of `a_tower_keeps_its_promises` fail. In 500475, which fails at f7429a71 too, a fired ladder is armed again while its parent is replaced, and its channel is then disarmed. It has the wrong deadline. In 500254 an armed ladder does not fire although the model finds it due. Its parent has just fired, and is `waiting`.
 - Without a courier, the hostile benchmark's worst p99 was 0.89, 1.25 and 0.38 s, against 0.56, 0.50 and 0.58 s at 5c6418f6. Both slow runs were in the class with one honest peer. [The runs](runs/cost-of-fixes.md) have the rest.
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.
@@ -19,7 +17,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Read only
 
-- A follower that gets a parent by gossip before the log's entry can [fire an ended record](bugs/bump-with-the-parent-fires-an-armed-ladder.md) over a bump's cheaper first rung.
 - During a rolling upgrade an old leader cannot read a new member's requests, so that member's parked records wait for a new leader.
 
 ## Found since 063c7cb4

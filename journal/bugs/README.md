@@ -8,14 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-711 of 735 are fixed, and 13 are physical limits.
+717 of 738 are fixed, and 13 are physical limits.
 
 ## Open
 
 - After a lost disk, an old ladder that is sent again before the restore can end its own bump. Restore first, or send the bump again too. ([Details](repeat-after-a-loss-ends-a-restored-bump.md))
-- When a split heals, a relay that saw a cheat confirm on the losing side can pay its armed ladder's top rung early. Keep that rung at a fee that you would accept. ([Details](split-brings-an-armed-deadline-forward.md))
-- If a ladder's `parents` include a transaction that no rung descends from, a rival of that which keeps coming back raises the ladder until its rung pays as much as that rival, which can be a climb too many. Submit such a transaction in a call of its own. ([Details](returning-rival-of-a-side-member-tops-a-ladder.md))
-- If a wallet abandons a parent and double-spends it with a rival that adds a coin, a child that was saved apart can go on waiting after that rival has gone. Submit the parent again. ([Details](rival-makes-an-abandoned-parent-beaten.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
@@ -102,7 +99,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
 | [sole-survivor-never-fires-its-last-arming](sole-survivor-never-fires-its-last-arming.md) | 1 | lost data | fixed |
-| [split-brings-an-armed-deadline-forward](split-brings-an-armed-deadline-forward.md) | 1 | lost data | **open** |
+| [split-brings-an-armed-deadline-forward](split-brings-an-armed-deadline-forward.md) | 1 | lost data | fixed |
 | [stranger-ends-anothers-claim](stranger-ends-anothers-claim.md) | 1 | lost data, security | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
 | [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | fixed |
@@ -206,6 +203,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [cheap-ladder-makes-ladders-fight](cheap-ladder-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [cheap-rival-of-a-side-member-tops-a-ladder](cheap-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [cheap-side-member-sends-a-ladder-to-the-top](cheap-side-member-sends-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
+| [child-of-a-fired-parent-stays-armed](child-of-a-fired-parent-stays-armed.md) | 1 | broken promise | fixed |
 | [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | fixed |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | fixed |
 | [cut-brings-an-armed-deadline-forward](cut-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
@@ -217,6 +215,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [every-ladder-pays-for-one-rival](every-ladder-pays-for-one-rival.md) | 1 | broken promise | fixed |
 | [evicted-fee-coin-keeps-a-justice-armed](evicted-fee-coin-keeps-a-justice-armed.md) | 1 | broken promise | fixed |
 | [floor-hides-the-rival-of-a-rich-commitment](floor-hides-the-rival-of-a-rich-commitment.md) | 1 | broken promise | fixed |
+| [follower-fires-over-a-bump-that-gossip-brings-first](follower-fires-over-a-bump-that-gossip-brings-first.md) | 1 | broken promise | fixed |
 | [followers-own-pool-raises-a-ladder](followers-own-pool-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [freed-package-waits-behind-refused-ones](freed-package-waits-behind-refused-ones.md) | 1 | broken promise | fixed |
 | [full-disk-brings-an-armed-deadline-forward](full-disk-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
@@ -241,7 +240,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
-| [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | **open** |
+| [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
@@ -344,6 +343,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
 | [losing-branch-is-heard](losing-branch-is-heard.md) | 2 | wrong answer | fixed |
 | [lost-chain-forgets-a-ruling](lost-chain-forgets-a-ruling.md) | 2 | wrong answer | fixed |
+| [member-shows-a-dead-rung](member-shows-a-dead-rung.md) | 2 | wrong answer | fixed |
 | [mempoolminfee-is-under-the-real-floor](mempoolminfee-is-under-the-real-floor.md) | 2 | wrong answer | fixed |
 | [near-node-that-refused-answers-first](near-node-that-refused-answers-first.md) | 2 | wrong answer | fixed |
 | [node-on-an-island-hides-a-rival](node-on-an-island-hides-a-rival.md) | 2 | wrong answer | fixed |
@@ -377,7 +377,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [retried-refusal-reorders-a-batch](retried-refusal-reorders-a-batch.md) | 2 | wrong answer | fixed |
 | [returning-member-says-a-fired-justice-ended](returning-member-says-a-fired-justice-ended.md) | 2 | wrong answer | fixed |
 | [rival-makes-a-wanted-parent-beaten](rival-makes-a-wanted-parent-beaten.md) | 2 | wrong answer | fixed |
-| [rival-makes-an-abandoned-parent-beaten](rival-makes-an-abandoned-parent-beaten.md) | 2 | wrong answer | **open** |
+| [rival-makes-an-abandoned-parent-beaten](rival-makes-an-abandoned-parent-beaten.md) | 2 | wrong answer | fixed |
 | [salvage-revives-a-refused-payment](salvage-revives-a-refused-payment.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
 | [snapshot-forgets-what-blocks-cost](snapshot-forgets-what-blocks-cost.md) | 2 | wrong answer | fixed |
