@@ -30,8 +30,8 @@ pub enum Args {
     },
     /// Spread a network over many hosts: write the one secret file that each of them needs
     Plan {
-        /// The hosts' names or addresses, one to a line. After it may come `builders=N`, `relays=N`,
-        /// `wallets=N`, `attacks` or `loses-power`: see lab/load/README.md
+        /// The hosts' names or addresses, one to a line. After it may come its part, such as
+        /// `builders=N`, `attacks` or `loses-power`: see lab/load/README.md
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
         /// The file to write

@@ -26,6 +26,15 @@ pub struct Host {
     /// Whether it is going to lose power, so that no wallet should depend on it alone.
     #[serde(default, skip_serializing_if = "Not::not")]
     pub loses_power: bool,
+    /// Whether its network is going to be narrowed for a time.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub narrowed: bool,
+    /// Whether it is on the smaller side of a cut that is going to be made.
+    #[serde(default, skip_serializing_if = "Not::not")]
+    pub cut_off: bool,
+    /// For how many relays that the network lacks its own take the wallets' traffic. Such a host is not measured.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub stands_in: usize,
 }
 
 impl Host {
@@ -45,6 +54,9 @@ impl Host {
             wallets: 0,
             attacks: false,
             loses_power: false,
+            narrowed: false,
+            cut_off: false,
+            stands_in: 0,
         };
         for word in words {
             match word.split_once('=').map_or((word, None), |(key, n)| (key, n.parse().ok())) {
@@ -53,9 +65,13 @@ impl Host {
                 ("wallets", Some(count)) => host.wallets = count,
                 ("attacks", None) => host.attacks = true,
                 ("loses-power", None) => host.loses_power = true,
+                ("narrowed", None) => host.narrowed = true,
+                ("cut-off", None) => host.cut_off = true,
+                ("stands-in", Some(count)) => host.stands_in = count,
                 _ => {
                     return Err(NetworkError::Options(format!(
-                        "`{word}` is none of builders=N, relays=N, wallets=N, attacks and loses-power"
+                        "`{word}` is none of builders=N, relays=N, wallets=N, stands-in=N, attacks, \
+                         loses-power, narrowed and cut-off"
                     )));
                 }
             }

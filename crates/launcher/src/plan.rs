@@ -242,6 +242,15 @@ impl Plan {
         !is_singled_out && self.no_courier_every.is_some_and(|every| node % every == 0)
     }
 
+    /// For a node in each region, the delay that the network adds on the way to each builder.
+    pub fn delays_to_builders(&self) -> [Vec<Duration>; Region::ALL.len()] {
+        let builders = Vec::from_iter((0..self.builders()).map(|node| self.key(node).id()));
+        std::array::from_fn(|region| {
+            let from = self.key(self.nodes() + region).id();
+            builders.iter().map(|to| self.network.latency.one_way(from, *to)).collect()
+        })
+    }
+
     /// Where a host tells the time.
     pub fn clock_address(&self, host: usize) -> SocketAddr {
         (self.hosts[host].address, self.first_port).into()
@@ -343,6 +352,11 @@ impl Plan {
             "the attackers need --remote-rpc"
         } else if self.hosts.iter().any(|host| !host.attacks && host.nodes() == 0) {
             "there are more hosts than nodes"
+        } else if self.hosts.iter().any(|host| host.stands_in > 0 && host.relays == 0) {
+            "a host that stands in needs relays"
+        } else if self.hosts.iter().find(|host| host.builders > 0).is_some_and(|host| host.cut_off)
+        {
+            "the first builder keeps the time, so it may not be cut off"
         } else if self.builders() == 0 {
             "there must be a host, with a builder"
         } else {
@@ -407,6 +421,8 @@ mod tests {
             ("192.0.2.1 builders=2", 2),
             ("192.0.2.1 builders=1", 2),
             ("192.0.2.1 builder", 2),
+            ("192.0.2.1 cut-off", 2),
+            ("192.0.2.1 builders=1 stands-in=9\n192.0.2.2", 2),
             ("192.0.2.1\n192.0.2.2 attacks", 2),
         ] {
             assert!(matches!(plan(hosts, nodes, 1), Err(NetworkError::Options(_))), "{hosts}");

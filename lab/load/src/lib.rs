@@ -137,6 +137,9 @@ pub enum LoadError {
         /// What is wrong with it.
         problem: String,
     },
+    /// Some hosts' records were not given to the merge.
+    #[error("there is no record of {}: copy it before that host goes, or give --despite-missing", .0.join(", "))]
+    MissingRecords(Vec<String>),
     /// The history could not be written.
     #[error("cannot write {path}: {error}")]
     File {

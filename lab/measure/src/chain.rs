@@ -130,9 +130,16 @@ impl ChainLog {
         self.blocks.keys().filter_map(|hash| self.spreads_us.get(hash))
     }
 
-    /// For each block with at least half of the largest one's transactions, from the first node showing its height until
-    /// half of them have. `None` if they never did.
+    /// For each large block, from the first node showing its height until half of them have. `None` if they never did.
     pub(super) fn median_spreads_us(&self) -> impl Iterator<Item = Option<u64>> {
+        let spread =
+            |reached: Vec<(u64, _)>| Some(reached.get(self.tips.len() / 2)?.0 - reached[0].0);
+        self.large_blocks_reached_us().map(spread)
+    }
+
+    /// For each block with at least half of the largest one's transactions, when each node first
+    /// showed its height, in order.
+    pub(super) fn large_blocks_reached_us(&self) -> impl Iterator<Item = Vec<(u64, usize)>> {
         let most_txs = self.blocks.values().map(|block| block.txids.len()).max().unwrap_or(0);
         let large = self.blocks.values().filter(move |block| 2 * block.txids.len() >= most_txs);
         large.map(|block| {
@@ -142,9 +149,10 @@ impl ChainLog {
                     reached_us.entry(node).or_insert(at_us);
                 }
             }
-            let mut reached_us = Vec::from_iter(reached_us.into_values());
+            let mut reached_us =
+                Vec::from_iter(reached_us.into_iter().map(|(node, at)| (at, node)));
             reached_us.sort_unstable();
-            Some(reached_us.get(self.tips.len() / 2)? - reached_us[0])
+            reached_us
         })
     }
 

@@ -195,6 +195,11 @@ impl Ledger {
         self.chain.tips_agree(|node| !self.stopped.contains(&node), self.setup.tip)
     }
 
+    /// For each large block, the moments at which the nodes first showed its height, in order.
+    pub fn large_blocks_reached_us(&self) -> impl Iterator<Item = Vec<(u64, usize)>> {
+        self.chain.large_blocks_reached_us()
+    }
+
     /// The best tip, and the running nodes that are not on it.
     pub fn stragglers(&self) -> Option<(ferro_chain::BlockHash, Vec<usize>)> {
         self.chain.stragglers(|node| !self.stopped.contains(&node))

@@ -12,6 +12,9 @@ pub struct Percentiles {
     /// The median.
     #[serde(deserialize_with = "or_never")]
     pub p50_s: f64,
+    /// The smallest duration that at least 90% do not exceed.
+    #[serde(deserialize_with = "or_never")]
+    pub p90_s: f64,
     /// The smallest duration that at least 99% do not exceed.
     #[serde(deserialize_with = "or_never")]
     pub p99_s: f64,
@@ -29,7 +32,7 @@ impl FromIterator<f64> for Percentiles {
             0 => f64::NAN,
             rank => seconds[rank - 1],
         };
-        Self { count, p50_s: at(50), p99_s: at(99), max_s: at(100) }
+        Self { count, p50_s: at(50), p90_s: at(90), p99_s: at(99), max_s: at(100) }
     }
 }
 
@@ -63,7 +66,10 @@ mod tests {
     #[test]
     fn percentiles_take_the_nearest_rank() {
         let spread: Percentiles = (1..=200).rev().map(f64::from).collect();
-        assert_eq!(spread, Percentiles { count: 200, p50_s: 100.0, p99_s: 198.0, max_s: 200.0 });
+        assert_eq!(
+            spread,
+            Percentiles { count: 200, p50_s: 100.0, p90_s: 180.0, p99_s: 198.0, max_s: 200.0 }
+        );
     }
 
     #[test]

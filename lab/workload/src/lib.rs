@@ -153,6 +153,12 @@ impl Workload {
         self
     }
 
+    /// Leaves the mass exit out of those rescues, if `is_simulated`.
+    pub fn with_simulated_exits(mut self, is_simulated: bool) -> Self {
+        self.mint.simulates_exits = is_simulated;
+        self
+    }
+
     /// The same traffic, for pools whose floors others may raise to `feerate`, in sat/vB.
     pub fn with_floor(mut self, feerate: f64) -> Self {
         self.mint.market.expect_floor(feerate);
@@ -183,7 +189,8 @@ impl Workload {
 
     fn rescue(&mut self, class: Class, entry_node: Option<usize>) -> Order {
         let busy_node = self.wallets.draw_busy_node(&mut self.mint.rng);
-        let (entry_node, built) = (entry_node.unwrap_or(busy_node), self.mint.rescue());
+        let (entry_node, built) =
+            (entry_node.unwrap_or(busy_node), self.mint.rescue(class == Class::Exit));
         Order { entry_node, class, footing: Footing::Genesis, built, legacy: None }
     }
 

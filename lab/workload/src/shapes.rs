@@ -81,6 +81,7 @@ pub(super) struct Mint {
     pub(super) market: Market,
     pub(super) signs_with_ecdsa: bool,
     pub(super) signs_rescues_with_ecdsa: bool,
+    pub(super) simulates_exits: bool,
     coins: Range<u32>,
     parents: u64,
     parents_under_floor: u64,
@@ -94,6 +95,7 @@ impl Mint {
             market,
             signs_with_ecdsa,
             signs_rescues_with_ecdsa,
+            simulates_exits: false,
             coins,
             parents: 0,
             parents_under_floor: 0,
@@ -155,9 +157,10 @@ impl Mint {
     }
 
     /// A zero-fee version 3 commitment, usually without HTLCs, and the child on its anchor.
-    pub(super) fn rescue(&mut self) -> Built {
+    pub(super) fn rescue(&mut self, is_exit: bool) -> Built {
         let others = self.signs_with_ecdsa;
-        self.signs_with_ecdsa |= self.signs_rescues_with_ecdsa;
+        self.signs_with_ecdsa |=
+            self.signs_rescues_with_ecdsa && !(is_exit && self.simulates_exits);
         let htlcs = heavy_tailed(&mut self.rng, 1.8, 221) - 1;
         let funding = self.fresh();
         let commitment = self.spending(&[funding]).version(3).outputs(2).anchor();

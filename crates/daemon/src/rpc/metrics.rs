@@ -259,6 +259,8 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     page.add("ferro_peer_bans_total", "Peers banned for misbehaving.", links.banned as f64);
     page.add("ferro_peer_received_bytes_total", "Bytes read from peer sockets.",
         traffic.received_bytes as f64);
+    page.add_by("ferro_peer_received_messages_total", "Messages from peers.", "kind",
+        node.received_messages());
     page.add("ferro_peer_sent_bytes_total", "Bytes written to peer sockets.",
         traffic.sent_bytes as f64);
     page.add("ferro_gossip_offers_total", "Offers received by gossip.", gossip.offers as f64);

@@ -1,6 +1,7 @@
 //! `ferro net load` and `ferro net merge`: one run, spread over the hosts of a plan.
 
 use std::fmt;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -53,6 +54,20 @@ pub struct LoadArgs {
     #[arg(long, value_name = "PERCENT", default_value_t = 100, requires = "hostile")]
     #[arg(value_parser = value_parser!(u32).range(2..=100))]
     scale: u32,
+    /// With --hostile: how long after the run's end the split attacks begin
+    #[arg(long, value_name = "S", default_value_t = 0, requires = "hostile")]
+    splits_after: u32,
+    /// Give the mass exit simulated signatures. The other rescues always have real ones
+    // It saves each relay two checks for every close. It is off because the figures are then not a real
+    // exit's. Turn it on if the hosts have too little CPU, and say so: see `journal/rehearsals.md`.
+    #[arg(long)]
+    simulated_exit: bool,
+    /// The seconds of the run in which you will narrow the network of the plan's `narrowed` hosts
+    #[arg(long, value_name = "FROM..UNTIL", value_parser = seconds)]
+    narrow: Option<Range<Duration>>,
+    /// The seconds of the run in which you will cut off the plan's `cut-off` hosts
+    #[arg(long, value_name = "FROM..UNTIL", value_parser = seconds)]
+    cut: Option<Range<Duration>>,
     /// The first genesis coin to spend. A second run on one network needs others
     #[arg(long, value_name = "K", default_value_t = FIRST_COIN)]
     first_coin: u32,
@@ -69,6 +84,9 @@ pub struct MergeArgs {
     /// Where to write the history of the timed packages, which `ferro check` then judges
     #[arg(long, value_name = "FILE", default_value = "history.jsonl")]
     history: PathBuf,
+    /// Report although some hosts' records are missing. The run then fails
+    #[arg(long)]
+    despite_missing: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -104,7 +122,11 @@ pub fn load(args: LoadArgs) -> anyhow::Result<ExitCode> {
             fill: Duration::from_secs(args.fill.into()),
             herd: args.herd,
             scale_percent: args.scale,
+            splits_after: Duration::from_secs(args.splits_after.into()),
         }),
+        simulates_exits: args.simulated_exit,
+        narrow: args.narrow,
+        cut: args.cut,
     };
     until_interrupted(async {
         spread::run(&plan, host, &Directory::new(&args.share.dir)?, &script, &args.record).await?;
@@ -114,10 +136,18 @@ pub fn load(args: LoadArgs) -> anyhow::Result<ExitCode> {
 }
 
 pub fn merge(args: MergeArgs) -> anyhow::Result<ExitCode> {
-    let merged = spread::merge(&Plan::load(&args.plan)?, &args.records, &args.history)?;
+    let plan = Plan::load(&args.plan)?;
+    let merged = spread::merge(&plan, &args.records, &args.history, args.despite_missing)?;
     let check = ferro_check::judge(&History::from_files(&[args.history])?, Rules::default());
     let passed = merged.passed() && check.broken().is_empty();
     args.output.conclude(&Verdict { check, merged }, passed)
+}
+
+fn seconds(text: &str) -> anyhow::Result<Range<Duration>> {
+    let (from, until) = text.split_once("..").context("it must be like 15..75")?;
+    let (from_s, until_s): (u32, u32) = (from.parse()?, until.parse()?);
+    anyhow::ensure!(from_s < until_s, "it must end after it begins");
+    Ok(Duration::from_secs(from_s.into())..Duration::from_secs(until_s.into()))
 }
 
 /// Tells the other hosts the time, so that `ferro net load` can line up their clocks.

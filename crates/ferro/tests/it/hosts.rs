@@ -108,11 +108,31 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     assert!(count("/check/findings/replies/judged") > 0, "{report}");
     assert!(count("/delivery/confirmed") > 0 && count("/delivery/missing") == 0, "{report}");
     assert!(count("/accounts/fates/confirmed") > 0 && report["accounts"]["first_lost"].is_null());
+    assert_eq!(report["faults"]["absences"][0]["host"], 2, "{report}");
+    assert!(report["by_host"]["hosts"][1]["idle_percent"][0].is_number(), "{report}");
+    let saving = &report["phases"][0];
+    assert!(saving["limit_s"].as_f64() > Some(0.0) && saving["p90_s"].is_number(), "{report}");
+
+    // A record that stops short would have its builder count as stopped.
+    let record = fs::read_to_string(deployment.dir.path().join("1.jsonl")).unwrap();
+    fs::write(deployment.dir.path().join("short.jsonl"), record.replace("\"ended\"", "")).unwrap();
+    let (passed, report) = deployment.merge("0.jsonl short.jsonl 2.jsonl");
+    assert!(!passed && report["hosts_unfinished"] == 1, "{report}");
+
+    // A builder that is counted wrong is quoted.
+    let dropped = record + "{\"dropped\": {\"builder\": 1, \"id\": 0}}\n";
+    fs::write(deployment.dir.path().join("dropped.jsonl"), dropped).unwrap();
+    let (_, report) = deployment.merge("0.jsonl dropped.jsonl 2.jsonl");
+    assert!(report["answers"].to_string().contains("bestblockhash"), "{report}");
 
     // Leaving out a builder's record cannot make a run look better.
-    let (passed, report) = deployment.merge("0.jsonl 2.jsonl");
+    let refusal = deployment.ferro("merge", "0.jsonl 2.jsonl").output().unwrap();
+    assert!(!refusal.status.success() && refusal.stdout.is_empty());
+    assert!(String::from_utf8(refusal.stderr).unwrap().contains(&deployment.hosts[1]));
+    let (passed, report) = deployment.merge("--despite-missing 0.jsonl 2.jsonl");
     assert!(!passed && report["hosts_missing"] == 1 && report["p99_s"].is_null(), "{report}");
-    let text = deployment.ferro("merge", "0.jsonl 1.jsonl").output().unwrap().stdout;
+    let text =
+        deployment.ferro("merge", "--despite-missing 0.jsonl 1.jsonl").output().unwrap().stdout;
     assert!(String::from_utf8(text).unwrap().contains("\nFAIL "));
     assert_eq!(deployment.merge("0.jsonl 0.jsonl"), (false, Value::Null));
 }
@@ -149,6 +169,6 @@ fn hosts_play_the_hostile_benchmark_between_them() {
     assert_eq!(report["check"]["findings"]["tips"]["broken"], 0, "{report}");
 
     // An attack of which no record tells has not run.
-    let (passed, report) = deployment.merge("0.jsonl 1.jsonl 2.jsonl");
+    let (passed, report) = deployment.merge("--despite-missing 0.jsonl 1.jsonl 2.jsonl");
     assert!(!passed && report["hostile"]["attacks"][0]["has_run"] == false, "{report}");
 }

@@ -5,6 +5,7 @@
 
 mod building;
 mod completeness;
+mod counting;
 mod delivering;
 mod feeding;
 mod following;
@@ -60,6 +61,8 @@ pub struct Node {
     outbox: Outbox,
     outputs: VecDeque<Output>,
     peers: Peers,
+    /// How many messages of each kind have come from peers.
+    received: BTreeMap<&'static str, u64>,
     pool: Pool,
     pool_log: PoolLog,
     /// The tip that the chain and the pool are about to move to.
@@ -168,6 +171,7 @@ impl Node {
             clock,
             outbox: Outbox::default(),
             outputs: VecDeque::new(),
+            received: BTreeMap::new(),
             going: GoingPrice::new(minimum, builder_count, chain.recent_prices()),
             peers,
             pool,
@@ -228,7 +232,10 @@ impl Node {
             Input::LinkDrained(link) => {
                 self.peers.handle_drained(&mut self.outbox, self.clock.now, link);
             }
-            Input::Message(link, message) => self.handle_message(link, message),
+            Input::Message(link, message) => {
+                self.count_message(&message);
+                self.handle_message(link, message);
+            }
             Input::Malformed(link, _) => {
                 self.outbox.close(link, CloseReason::Misbehaved("malformed message"));
             }

@@ -38,7 +38,7 @@ pub fn summary(history: &[Entry]) -> String {
         format!("{:>9} {:>6} {:>7} {:>7} {:>7}\n", "count", "%", "p50, s", "p99", "slowest");
     for (row, seconds) in rows {
         let percent = 100.0 * seconds.len() as f64 / totals[&heading(&row)] as f64;
-        let Percentiles { count, p50_s, p99_s, max_s } = seconds.into_iter().collect();
+        let Percentiles { count, p50_s, p99_s, max_s, .. } = seconds.into_iter().collect();
         table +=
             &format!("{count:>9} {percent:>6.2} {p50_s:>7.3} {p99_s:>7.3} {max_s:>7.3}  {row}\n");
     }

@@ -200,17 +200,21 @@ async fn peers(node: &NodeEntry) -> Result<Vec<NodeId>, LoadError> {
 
 /// How many rounds of SHA-256 cost this machine as much as checking one ECDSA signature.
 pub(super) fn hashes_per_signature() -> u32 {
+    let rounds = 1_000;
+    let hash = least_time(|| _ = black_box((0..rounds).fold([0; 32], |hash, _| sha256(&[&hash]))));
+    (signature_time().div_duration_f64(hash) * f64::from(rounds)) as u32
+}
+
+/// How long this machine takes to check one ECDSA signature.
+pub(crate) fn signature_time() -> Duration {
     let (context, digest) = (Secp256k1::new(), Message::from_digest([7; 32]));
     let secret = SecretKey::from_slice(&constants::ONE).expect("1 is a private key");
     let (key, signature) = (secret.public_key(&context), context.sign_ecdsa(&digest, &secret));
     let key = key.serialize();
-    let verify = least_time(|| {
+    least_time(|| {
         let key = PublicKey::from_slice(black_box(&key)).expect("it was just serialized");
         black_box(context.verify_ecdsa(&digest, &signature, &key)).expect("it was just signed");
-    });
-    let rounds = 1_000;
-    let hash = least_time(|| _ = black_box((0..rounds).fold([0; 32], |hash, _| sha256(&[&hash]))));
-    (verify.div_duration_f64(hash) * f64::from(rounds)) as u32
+    })
 }
 
 /// The CPU time of the quickest of many tries, which is the one that nothing disturbed.
@@ -218,7 +222,7 @@ fn least_time(work: impl Fn()) -> Duration {
     let time = |_| {
         let start = ThreadTime::now();
         (0..10).for_each(|_| work());
-        start.elapsed()
+        start.elapsed() / 10
     };
     (0..50).map(time).min().unwrap_or_default()
 }

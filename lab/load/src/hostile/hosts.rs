@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::attackers::{Arsenal, AttackReport, Attackers};
 use super::blocks::Miner;
+pub(crate) use super::cast::signature_time;
 use super::class::Class;
 use super::leaders;
 pub use super::parts::Parts;
@@ -61,8 +62,10 @@ pub struct Timetable {
     pub start: Instant,
     /// When the traffic and the rescues end. The attacks go on for ten seconds more.
     pub end: Instant,
-    /// When the other hosts take stock. The split attacks come after that.
+    /// When the other hosts take stock.
     pub settled: Instant,
+    /// When the split attacks begin, which is no sooner. They leave the pools full of dear junk.
+    pub splits: Instant,
     /// When the builders' schedule has its blocks.
     pub blocks: Vec<Instant>,
     /// When six blocks are made, to be undone.
@@ -298,6 +301,8 @@ impl Role<'_> {
                 it.class, it.path, it.refusal
             );
         }
+        sleep_until(timetable.splits).await;
+        bench.phases.end("waiting");
         _ = timeout(CATCHING_UP, await_relays(&bench)).await;
         let splits = splits::run(&mut bench, &mut attackers).await?;
         (self.tell)(Finding::Attacks(attackers.take_reports()));
@@ -315,8 +320,7 @@ impl Role<'_> {
         let playing = blocks.get(1).filter(|_| closes > 0).map(|block| {
             let lookout = Lookout::start(run, herd::POLL_PERIOD, observers);
             let stage = Stage { run: run.clone(), lookout, block_interval: *block - blocks[0] };
-            let relays = &self.parts.cast.relays;
-            let operators = [0, 1, 2, 3].map(|nth| relays.start + nth * relays.len() / 4);
+            let operators = self.parts.operators();
             tokio::spawn(herd::play_once(stage, closes, operators, *block - BEFORE_HERD))
         });
         async move {

@@ -47,6 +47,7 @@ impl Parts {
 
         // A wallet of the benchmark never turns to another node, so its own must keep its power.
         let relays = relays.iter().copied().filter(|node| !plan.lacks_courier(node.index));
+        let relays = relays.filter(|node| hosts[node.host].stands_in == 0);
         let (mut safe, doomed): (Vec<_>, Vec<_>) = relays.partition(is_safe);
         let mut seen = BTreeSet::new();
         let firsts = doomed.iter().chain(&safe).filter(|node| seen.insert(node.host));
@@ -109,6 +110,17 @@ impl Parts {
         }
         let (node, bootstrap) = (self.lone().index, self.listed[self.cast.next_hop].index);
         plan.set_lone(Lone { node, bootstrap, is_hidden: cast::has_hiding_place() });
+    }
+
+    /// The places of the relays at which the herd comes, from the largest operator's down.
+    pub(super) fn operators(&self) -> [usize; 4] {
+        let relays = &self.cast.relays;
+        [0, 1, 2, 3].map(|nth| relays.start + nth * relays.len() / 4)
+    }
+
+    /// The node that takes most of the herd.
+    pub fn largest_operator(&self) -> Member {
+        self.listed[self.operators()[0]]
     }
 
     pub(super) fn lone(&self) -> Member {

@@ -103,6 +103,11 @@ impl Report {
         self.rows.iter().map(|row| row.time.max_s).fold(f64::NAN, f64::max)
     }
 
+    /// How long the herd's closes took to be acknowledged, and to reach the builders.
+    pub fn herd_times(&self) -> Option<[Percentiles; 2]> {
+        self.herd.first().map(|row| [row.stages.acknowledgement, row.time])
+    }
+
     /// The parts of the benchmark that were tried and did not happen.
     pub(super) fn not_run(&self) -> Vec<String> {
         let attacks =

@@ -22,8 +22,8 @@ pub(crate) struct Table<'a>(pub &'a [Row]);
 pub(crate) struct Row {
     class: String,
     #[serde(flatten)]
-    time: Percentiles,
-    stages: Stages,
+    pub time: Percentiles,
+    pub stages: Stages,
     /// How many were sent, timed or not.
     pub sent: usize,
     /// Those that were not accepted within ten seconds or never arrived, and the timed ones that arrived later.

@@ -1,17 +1,21 @@
 //! Compares a host's clock with the first builder's, as NTP does. Nothing is set: the run's own times
 //! are shifted.
 
+use std::cmp::max_by_key;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 use std::sync::LazyLock;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 const PROBES: usize = 16;
 const PROBE_PATIENCE: Duration = Duration::from_millis(500);
+/// A cut is timed to this precision.
+const WATCH_PERIOD: Duration = Duration::from_millis(100);
 
 /// The asker's time, and then the teller's. An answer is no longer than its question, so the
 /// teller cannot be used to amplify a flood.
@@ -42,15 +46,40 @@ pub fn serve_clock(address: SocketAddr) -> io::Result<()> {
 
 /// The best of several comparisons with the clock at `address`, if it answers.
 pub(super) async fn measure(address: SocketAddr) -> Option<Offset> {
-    let any: IpAddr =
-        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = UdpSocket::bind((any, 0)).await.ok()?;
-    socket.connect(address).await.ok()?;
+    let socket = connect(address).await?;
     let mut offsets = Vec::new();
     for _ in 0..PROBES {
         offsets.extend(timeout(PROBE_PATIENCE, compare(&socket)).await.ok().flatten());
     }
     offsets.into_iter().min_by_key(|offset| offset.give_or_take_us)
+}
+
+/// The longest stretch between `start` and `end` in which the clock at `address` did not answer, in
+/// microseconds from `start`.
+pub(super) async fn longest_silence(
+    address: SocketAddr,
+    start: Instant,
+    end: Instant,
+) -> Option<Range<u64>> {
+    sleep_until(start).await;
+    let (socket, mut longest, mut since_us) = (connect(address).await?, 0..0, None);
+    while Instant::now() < end {
+        let asked = Instant::now();
+        let asked_us = (asked - start).as_micros() as u64;
+        let is_answered = matches!(timeout(WATCH_PERIOD, compare(&socket)).await, Ok(Some(_)));
+        let silence = since_us.unwrap_or(asked_us)..asked_us;
+        since_us = (!is_answered).then_some(silence.start);
+        longest = max_by_key(longest, silence, |span| span.end - span.start);
+        sleep_until(asked + WATCH_PERIOD).await;
+    }
+    Some(longest)
+}
+
+async fn connect(address: SocketAddr) -> Option<UdpSocket> {
+    let any: IpAddr =
+        if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).await.ok()?;
+    socket.connect(address).await.ok().map(|()| socket)
 }
 
 /// An answer to an earlier question carries that question's time, so it is only less exact.

@@ -2,6 +2,7 @@
 //! same [`Ledger`] as a run on one machine.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use ferro_chain::{BlockHash, Tx, Txid};
@@ -12,8 +13,12 @@ use ferro_workload::Submission;
 use super::accounts::Accounts;
 use super::clock::Offset;
 use super::cutoff::Cutoff;
-use super::outcome::{Clocks, Merged, Victim};
+use super::evidence::{Evidence, Log};
+use super::faults::Faults;
+use super::hosts::Hosts;
+use super::outcome::{Answers, Clocks, Merged, Victim};
 use super::periods::Minutes;
+use super::phases::Phases;
 use super::presence::{Presence, arrival_us};
 use super::record::{self, Entry};
 use super::script::{Rewind, Script};
@@ -23,7 +28,13 @@ use crate::recorder::History;
 
 /// Judges the run of which `records` are the hosts' files, and writes the `history` of its timed
 /// packages as `ferro load` would have, but for blocks that list no other transactions.
-pub fn merge(plan: &Plan, records: &[PathBuf], history: &Path) -> Result<Merged, LoadError> {
+/// It refuses while a host's record is missing, unless it is to report a failure `despite_missing`.
+pub fn merge(
+    plan: &Plan,
+    records: &[PathBuf],
+    history: &Path,
+    despite_missing: bool,
+) -> Result<Merged, LoadError> {
     let mut merger = None;
     for path in records {
         let entries = record::read(path)?;
@@ -38,7 +49,13 @@ pub fn merge(plan: &Plan, records: &[PathBuf], history: &Path) -> Result<Merged,
         };
         merger.add(entries).ok_or_else(|| bad_record(path, "it is repeated, or of another run"))?;
     }
-    merger.ok_or_else(|| bad_record(history, "no records to make it from"))?.finish(history)
+    let merger = merger.ok_or_else(|| bad_record(history, "no records to make it from"))?;
+    let missing = (0..).zip(plan.hosts()).filter(|(host, _)| !merger.hosts.contains(host));
+    let missing = Vec::from_iter(missing.map(|(_, host)| host.address.to_string()));
+    if !missing.is_empty() && !despite_missing {
+        return Err(LoadError::MissingRecords(missing));
+    }
+    merger.finish(history)
 }
 
 fn bad_record(path: &Path, problem: &str) -> LoadError {
@@ -67,8 +84,13 @@ struct Merger<'a> {
     backlog_txs: usize,
     reorganized_txs: usize,
     hosts: BTreeSet<usize>,
-    interrupted: BTreeSet<usize>,
-    dropped: usize,
+    /// Those whose records stop short, though they were to keep their power.
+    unfinished: usize,
+    logs: Vec<Log>,
+    /// The builder of each package that was dropped.
+    dropped: Vec<usize>,
+    answers: Vec<Answers>,
+    most_block_txs: usize,
     clocks: Clocks,
 }
 
@@ -103,8 +125,11 @@ impl<'a> Merger<'a> {
             backlog_txs: 0,
             reorganized_txs: 0,
             hosts: BTreeSet::new(),
-            interrupted: BTreeSet::new(),
-            dropped: 0,
+            unfinished: 0,
+            logs: vec![Log::default(); plan.hosts().len()],
+            dropped: Vec::new(),
+            answers: Vec::new(),
+            most_block_txs: 0,
             clocks: Clocks::default(),
         })
     }
@@ -120,7 +145,7 @@ impl<'a> Merger<'a> {
                     (is_own && host < self.plan.hosts().len() && script == self.script)
                         .then_some(())?;
                     if at_us > 0 {
-                        self.note_absence(host, stay.map_or(0, |earlier| earlier.alive_us));
+                        self.note_absence(host, stay.map_or(0, |earlier| earlier.alive_us)..at_us);
                     }
                     if let Some((tip, height)) = tip.filter(|tip| tip.1 < self.setup.height) {
                         (self.setup.tip, self.setup.height) = (tip, height);
@@ -132,7 +157,8 @@ impl<'a> Merger<'a> {
             }
         }
         if let Some(Stay { host, alive_us, has_ended: false, .. }) = stay {
-            self.note_absence(host, alive_us);
+            self.note_absence(host, alive_us..u64::MAX);
+            self.unfinished += usize::from(!self.plan.hosts()[host].loses_power);
         }
         Some(())
     }
@@ -153,20 +179,24 @@ impl<'a> Merger<'a> {
                 self.events.push((answered_us, answered));
                 self.sent.insert(id as usize);
             }
-            Entry::Held { builder, packages } => {
-                for (id, after_ms) in packages {
-                    let at_us =
-                        self.timed.get(id as usize)?.scheduled_us + 1_000 * u64::from(after_ms);
-                    self.builders.get_mut(builder)?.set_held(id as usize, Some(at_us));
+            Entry::Held(seen) => {
+                for (id, after_ms) in seen.packages() {
+                    let at_us = self.timed.get(id)?.scheduled_us + 1_000 * u64::from(after_ms);
+                    self.builders.get_mut(seen.builder)?.set_held(id, Some(at_us));
                 }
             }
             Entry::Dropped { builder, id } => {
                 self.timed.get(id as usize)?;
                 self.builders.get_mut(builder)?.set_held(id as usize, None);
-                self.dropped += 1;
+                self.dropped.push(builder);
             }
-            Entry::Block { hash, previous, height, coinbase, timed_txs } => {
-                let timed = timed_txs.iter().map(|number| self.timed_txids.get(*number).copied());
+            Entry::Answers { builder, at_us, answers } => {
+                self.answers.push(Answers { builder, at_s: at_us as f64 / 1e6, answers });
+            }
+            Entry::Block { hash, previous, height, coinbase, txs, timed_txs } => {
+                self.most_block_txs = self.most_block_txs.max(txs);
+                let timed =
+                    record::numbers(&timed_txs).map(|nth| self.timed_txids.get(nth).copied());
                 let txids = [Some(coinbase)].into_iter().chain(timed).collect::<Option<_>>()?;
                 self.blocks.insert(hash, Block { hash, previous, height, txids });
             }
@@ -174,6 +204,14 @@ impl<'a> Merger<'a> {
             Entry::Reorganized { txs } => self.reorganized_txs = txs,
             Entry::Backlog { txs } => self.backlog_txs = txs,
             Entry::Minute { minute, reading } => self.minutes.add_reading(minute, reading),
+            Entry::Messages { minute, builder, kinds } => {
+                self.logs[stay.host].messages.insert((builder, minute), kinds);
+            }
+            Entry::Machine(machine) => self.logs[stay.host].machine = machine,
+            Entry::Second(second, sample) => {
+                _ = self.logs[stay.host].seconds.insert(second, sample)
+            }
+            Entry::Silence(silence) => self.logs[stay.host].silence_us = Some(silence),
             Entry::Hostile(finding) => self.findings.push(finding),
             Entry::Died { node } => self.nodes_died.push(node),
             Entry::Judged(subtotal, accounts) => {
@@ -215,8 +253,9 @@ impl<'a> Merger<'a> {
         }
     }
 
-    fn note_absence(&mut self, host: usize, at_us: u64) {
-        self.interrupted.insert(host);
+    fn note_absence(&mut self, host: usize, span_us: Range<u64>) {
+        let at_us = span_us.start;
+        self.logs[host].absences_us.push(span_us);
         for node in self.plan.share(host) {
             self.add_event(Event::Liveness { at_us, node: node.index, running: false });
         }
@@ -234,11 +273,15 @@ impl<'a> Merger<'a> {
         let mut ledger = Ledger::new(self.setup.clone());
         let mut file = History::create(history)?;
         file.append(&self.setup);
-        for event in self.history() {
+        let events = self.history();
+        let (plan, script, timed, builders) =
+            (self.plan, &self.script, &self.timed, &self.builders);
+        let mut evidence = Evidence::new(plan, script, timed, builders, &self.logs);
+        for event in events {
             file.append(&event);
+            evidence.note(&event);
             ledger.record(event);
         }
-        file.end()?;
 
         // What no block had room for may be among the backlog, or have been evicted somewhere.
         let missing: usize = self.subtotals.iter().map(|subtotal| subtotal.delivery.missing).sum();
@@ -252,17 +295,29 @@ impl<'a> Merger<'a> {
             ledger.add_subtotal(subtotal);
         }
         let report = ledger.report(polling_gap.unwrap_or_else(|| [].into_iter().collect()));
+        let faults = Faults::new(&evidence);
+        faults.history(plan, report.gates).iter().for_each(|line| file.append(line));
+        file.end()?;
+        let stragglers = ledger.stragglers().map(|(_, nodes)| nodes).unwrap_or_default();
+        self.answers
+            .retain(|it| stragglers.contains(&it.builder) || self.dropped.contains(&it.builder));
         let hosts = self.plan.hosts().len();
         let hostile = self.script.hostility.and_then(|hostility| {
             let facts = (hosts, hostility.scale_percent, self.nodes_died.len());
             hosts::report(self.findings, facts, report.clone())
         });
         Ok(Merged {
+            phases: Phases::new(&evidence, &ledger, self.most_block_txs, hostile.as_ref()),
+            by_host: Hosts::new(plan, script, &self.logs),
+            faults,
+            answers: self.answers,
+            simulates_exits: script.simulates_exits,
+            hosts_unfinished: self.unfinished,
             hosts,
             hosts_missing: hosts - self.hosts.len(),
-            hosts_interrupted: self.interrupted.len(),
+            hosts_interrupted: self.logs.iter().filter(|log| !log.absences_us.is_empty()).count(),
             unsent: self.timed.len() - self.sent.len(),
-            dropped: self.dropped,
+            dropped: self.dropped.len(),
             reorganized_txs: self.reorganized_txs,
             clocks: self.clocks,
             nodes_died: self.nodes_died,

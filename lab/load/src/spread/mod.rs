@@ -8,6 +8,8 @@
 //! - `blocks` has the first builder reorganize the chain, and make one more block at the end.
 //! - `periods` reads the costs each minute, and `accounts` asks what became of the untimed traffic.
 //! - `clock` measures how far this host's clock is from the first builder's.
+//! - `machine` reads how the host spends each second, and `messages` what a builder receives.
+//! - From that `evidence`, `hosts` shows each host, `phases` where the time went, and `faults` what they did.
 //!
 //! In a hostile run, some hosts also play a [`Role`] in the benchmark.
 
@@ -15,10 +17,16 @@ mod accounts;
 mod blocks;
 mod clock;
 mod cutoff;
+mod evidence;
+mod faults;
+mod hosts;
+mod machine;
 mod merge;
+mod messages;
 mod observer;
 mod outcome;
 mod periods;
+mod phases;
 mod presence;
 mod record;
 mod script;
@@ -38,6 +46,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::accounts::Accounts;
 pub use self::clock::serve_clock;
+use self::machine::Machine;
 pub use self::merge::merge;
 pub use self::outcome::{Clocks, Merged};
 use self::record::{Entry, Record};
@@ -47,8 +56,10 @@ use super::recorder::Recorder;
 use super::watcher::GIVE_UP_US;
 use super::{LoadError, Node, Run, closing, monitor, sender, starting_tip};
 
-/// This many of the builders' hosts write down the blocks, in case some lose power.
+/// This many of the builders' hosts write down the blocks, in case some lose power. So does one that is to be cut off.
 const WITNESSES: usize = 3;
+/// A host reads the tip on which the run begins this long before. It may have pruned an older one's successors.
+const LEAD: Duration = Duration::from_secs(15);
 /// How long a host waits for its nodes to be listed, and for one of them to catch up.
 const START_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -65,18 +76,25 @@ pub async fn run(
     if script.hostility.is_some() && parts.is_none() {
         return Err(LoadError::NoAttackers);
     }
+    let start_by = |offset| {
+        let start = clock::instant_of(script.start_unix_s, offset);
+        start.filter(|start| start.elapsed() <= script.length()).ok_or(LoadError::TooLate)
+    };
+    let clock = plan.clock_address(plan.members()[0].host);
+    let first_offset = clock::measure(clock).await;
+    let roughly = start_by(first_offset)?;
     let own = match plan.hosts()[host].attacks {
         true => None,
         false => {
-            Some((Arc::from(script.timed(plan)?), find_nodes(directory, setup.clone()).await?))
+            let timed = Arc::from(script.timed(plan)?);
+            sleep(roughly.saturating_duration_since(Instant::now() + LEAD)).await;
+            Some((timed, find_nodes(directory, setup.clone()).await?))
         }
     };
-    let offset = clock::measure(plan.clock_address(plan.members()[0].host)).await;
-    let start = clock::instant_of(script.start_unix_s, offset).ok_or(LoadError::TooLate)?;
+    let (machine, offset) =
+        (Machine::measure(record), clock::measure(clock).await.or(first_offset));
+    let start = start_by(offset)?;
     let joined = start.elapsed();
-    if joined > script.length() {
-        return Err(LoadError::TooLate);
-    }
 
     let record = Record::open(record, start)?;
     let witnessed = own.as_ref().filter(|_| is_witness(plan, host));
@@ -88,6 +106,17 @@ pub async fn run(
         tip,
     });
     record.add(Entry::Clock(offset));
+    record.add(Entry::Machine(machine));
+    let end = start + script.length();
+    let meters = tokio::spawn(machine::sample(start, end, record.clone()));
+    let silence = async {
+        if script.cut.is_some()
+            && plan.hosts()[host].cut_off
+            && let Some(silence) = clock::longest_silence(clock, start, end).await
+        {
+            record.add(Entry::Silence(silence));
+        }
+    };
     let hostile = async {
         let Some((parts, timetable)) = parts.as_ref().zip(script.timetable(plan, start)) else {
             return Ok(());
@@ -101,8 +130,9 @@ pub async fn run(
         let visit = Visit { plan, host, script, timed, victims, start, joined, record: &record };
         visit.load(nodes, setup).await
     };
-    let (attacked, loaded) = tokio::join!(hostile, traffic);
-    record.add(Entry::Clock(clock::measure(plan.clock_address(plan.members()[0].host)).await));
+    let (attacked, loaded, ()) = tokio::join!(hostile, traffic, silence);
+    meters.abort();
+    record.add(Entry::Clock(clock::measure(clock).await));
     record.add(Entry::Ended);
     record.close().await?;
     attacked.and(loaded)
@@ -141,6 +171,8 @@ impl Visit<'_> {
         observers.spawn(monitor::read_blocks(run.clone(), tips));
         for (node, builder) in share.iter().enumerate().filter(|(_, node)| node.builder) {
             let (run, timed, record) = (run.clone(), timed.clone(), record.clone());
+            observers.spawn(messages::count(run.clone(), node, builder.index, record.clone()));
+            let timed = (timed, script.patience_us());
             observers.spawn(observer::observe(run, node, builder.index, timed, record));
         }
         let untimed = async {
@@ -151,7 +183,9 @@ impl Visit<'_> {
         let blocks = async {
             if share[0].index == 0 { blocks::make(&run, script, record).await } else { Ok(()) }
         };
-        let counts: Vec<_> = share.iter().map(|node| !victims.contains(&node.index)).collect();
+        let is_measured = plan.hosts()[host].stands_in == 0;
+        let counts = share.iter().map(|node| is_measured && !victims.contains(&node.index));
+        let counts = Vec::from_iter(counts);
         let (meters, made_blocks, (), (), ()) = tokio::join!(
             closing::read_meters(&run.nodes),
             blocks,
@@ -163,12 +197,18 @@ impl Visit<'_> {
 
         sleep_until(start + script.length()).await;
         closing::await_agreement(&run).await;
-        closing::record_usage(&run, meters).await;
+        if is_measured {
+            closing::record_usage(&run, meters).await;
+        }
         let (report, accounts) = tokio::join!(closing::judge(&run), Accounts::draw_up(&run));
         observers.shutdown().await;
         for (node, member) in run.nodes.iter().zip(&share) {
             if !node.is_running() && node.process.is_none_or(Process::is_gone) {
                 record.add(Entry::Died { node: member.index });
+            }
+            if member.builder {
+                let (client, record) = (node.client.clone(), record.clone());
+                observer::note_answers(client, member.index, run.now_us(), record).await;
             }
         }
         record.add(Entry::Judged(Box::new(report.subtotal()), accounts));
@@ -178,7 +218,8 @@ impl Visit<'_> {
 
 fn is_witness(plan: &Plan, host: usize) -> bool {
     let with_builders = plan.hosts().iter().enumerate().filter(|(_, host)| host.builders > 0);
-    with_builders.take(WITNESSES).any(|(number, _)| number == host)
+    let beyond_the_cut = with_builders.clone().find(|(_, host)| host.cut_off);
+    with_builders.take(WITNESSES).chain(beyond_the_cut).any(|(number, _)| number == host)
 }
 
 /// Waits for the host's nodes, and completes `setup` for a ledger of this host's own.
@@ -220,7 +261,8 @@ fn excerpts(
             previous: block.previous,
             height: block.height,
             coinbase: block.txids[0],
-            timed_txs: block.txids.iter().filter_map(|txid| numbers.get(txid).copied()).collect(),
+            txs: block.txids.len(),
+            timed_txs: record::steps(block.txids.iter().filter_map(|id| numbers.get(id).copied())),
         }),
         Event::Tip { .. } | Event::Liveness { .. } | Event::PoolFull { .. } | Event::Usage(_) => {
             let mut event = event.clone();

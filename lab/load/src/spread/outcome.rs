@@ -6,7 +6,10 @@ use ferro_measure::{Report, Seconds, Setup};
 use serde::Serialize;
 
 use super::accounts::Accounts;
+use super::faults::Faults;
+use super::hosts::Hosts;
 use super::periods::Periods;
+use super::phases::Phases;
 use crate::hostile;
 
 /// The outcome of a run on many hosts.
@@ -16,6 +19,8 @@ pub struct Merged {
     pub hosts: usize,
     /// Hosts without a record. Their builders count as running and holding nothing.
     pub hosts_missing: usize,
+    /// Hosts whose records stop short, though they were to keep their power.
+    pub hosts_unfinished: usize,
     /// Hosts that were absent for part of the run. Their untimed traffic until then is not counted.
     pub hosts_interrupted: usize,
     /// Timed packages that were not sent, or not recorded, since their wallet's host was absent.
@@ -36,6 +41,16 @@ pub struct Merged {
     pub was_hostile: bool,
     /// The benchmark's own report, if its director left one.
     pub hostile: Option<hostile::Report>,
+    /// Whether the mass exit had simulated signatures.
+    pub simulates_exits: bool,
+    /// Where the time went.
+    pub phases: Phases,
+    /// Each host's idle time, and each builder's packets.
+    pub by_host: Hosts,
+    /// The faults, as the hosts met them.
+    pub faults: Faults,
+    /// What the builders that ended on another tip, or dropped a package, said of themselves.
+    pub answers: Vec<Answers>,
     /// How well the hosts' clocks agreed.
     pub clocks: Clocks,
     /// The figures and the checks.
@@ -52,6 +67,14 @@ pub struct Victim {
     pub(super) peak_memory_mib: f64,
 }
 
+/// What one builder said at one moment.
+#[derive(Clone, Debug, Serialize)]
+pub struct Answers {
+    pub(super) builder: usize,
+    pub(super) at_s: f64,
+    pub(super) answers: Vec<String>,
+}
+
 /// The hosts' clocks, against the first builder's.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Clocks {
@@ -65,12 +88,18 @@ pub struct Clocks {
 
 impl Merged {
     /// Whether every host reported, both gates held, every answer was right, no node died, all the
-    /// traffic is accounted for, and every attack ran.
+    /// traffic is accounted for, and every attack ran. The gates know nothing of a cut, so with one
+    /// `ferro check` judges them instead, from the history.
     pub fn passed(&self) -> bool {
         let has_withstood =
             self.hostile.as_ref().map_or(!self.was_hostile, |report| report.passed());
-        let is_whole = self.hosts_missing == 0 && self.nodes_died.is_empty();
-        is_whole && has_withstood && self.accounts.balance() && self.report.passed()
+        let is_whole =
+            self.hosts_missing + self.hosts_unfinished == 0 && self.nodes_died.is_empty();
+        let is_right = match self.faults.has_cut() {
+            true => self.report.violations.count() == 0,
+            false => self.report.passed(),
+        };
+        is_whole && has_withstood && self.accounts.balance() && is_right
     }
 
     /// The longest that any eligible package took.
@@ -100,12 +129,18 @@ impl fmt::Display for Merged {
         } = self;
         let Clocks { largest_offset_ms, error_ms, unanswered } = clocks;
         let Setup { nodes, builders, .. } = report.setup;
+        writeln!(f, "{}", self.by_host)?;
+        for Answers { builder, at_s, answers } in &self.answers {
+            writeln!(f, "Builder {builder} is counted wrong. At {at_s:.1} s it answered")?;
+            answers.iter().try_for_each(|answer| writeln!(f, "    {answer}"))?;
+        }
         if self.was_hostile {
             self.write_hostile(f)?;
         }
         writeln!(f, "Network   {nodes} nodes on {hosts} hosts; {builders} are builders")?;
         for (count, remark) in [
             (hosts_missing, "hosts left no record, so the run FAILS"),
+            (&self.hosts_unfinished, "hosts' records stop short, so the run FAILS"),
             (hosts_interrupted, "hosts were absent for a time, and lost count of untimed traffic"),
             (&self.nodes_died.len(), "nodes died, so the run FAILS"),
             (
@@ -131,7 +166,9 @@ impl fmt::Display for Merged {
             "Slowest   of all eligible packages, in seconds: {}",
             Seconds(self.slowest_s())
         )?;
-        write!(f, "{}\n{}", self.accounts, self.periods)?;
+        let but = if self.simulates_exits { ", but the mass exit's are simulated" } else { "" };
+        writeln!(f, "Rescues   have real signatures{but}")?;
+        write!(f, "{}{}\n{}{}", self.faults, self.accounts, self.periods, self.phases)?;
         report.write(f, self.passed())
     }
 }

@@ -8,9 +8,10 @@ use ferro_measure::{Ledger, Percentiles, Seconds};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
 
+use super::machine::Sample;
 use crate::{Run, closing};
 
-const MINUTE: Duration = Duration::from_secs(60);
+pub(super) const MINUTE: Duration = Duration::from_secs(60);
 /// A longer run is shown by periods of ten minutes.
 const MOST_MINUTES: usize = 20;
 const MIB: f64 = (1 << 20) as f64;
@@ -80,7 +81,7 @@ pub(super) async fn read(
     let mut last = None;
     for minute in first..=minutes {
         sleep_until(run.start + MINUTE * minute as u32).await;
-        let ticks = host_ticks().unwrap_or_default();
+        let ticks = Sample::since_boot().idle_and_all_ticks();
         let (tally, meters) =
             tokio::join!(run.recorder.read(Ledger::tally), closing::read_meters(&run.nodes));
         let Some((old_ticks, old_tally, old_meters)) = last.replace((ticks, tally, meters.clone()))
@@ -108,14 +109,6 @@ pub(super) async fn read(
         }
         record(minute as usize - 1, reading);
     }
-}
-
-/// Time spent waiting for the disk counts as idle.
-fn host_ticks() -> Option<[u64; 2]> {
-    let stat = std::fs::read_to_string("/proc/stat").ok()?;
-    let fields = stat.split_whitespace().skip(1).take(8);
-    let ticks = fields.map(|field| field.parse().ok()).collect::<Option<Vec<u64>>>()?;
-    Some([ticks.get(3..5)?.iter().sum(), ticks.iter().sum()])
 }
 
 impl Minutes {

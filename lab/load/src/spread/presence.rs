@@ -33,7 +33,12 @@ impl Presence {
         *held_us = at_us.map(|at_us| held_us.unwrap_or(at_us));
     }
 
-    fn is_running(&self, at_us: u64) -> bool {
+    /// When it was first seen to hold the package.
+    pub(super) fn held_us(&self, package: usize) -> Option<u64> {
+        self.held_us[package]
+    }
+
+    pub(super) fn is_running(&self, at_us: u64) -> bool {
         !self.outages_us.iter().any(|outage| outage.contains(&at_us))
     }
 
@@ -48,13 +53,17 @@ impl Presence {
 
 /// The first moment at which 95% of the running builders held `package`. That is when one of them
 /// got it, or when one that lacked it stopped.
-pub(super) fn arrival_us(builders: &[Presence], package: usize) -> Option<u64> {
-    let sightings = builders.iter().filter_map(|builder| builder.held_us[package]);
-    let stops = builders.iter().flat_map(|builder| &builder.outages_us).map(|outage| outage.start);
+pub(super) fn arrival_us<'a>(
+    builders: impl IntoIterator<Item = &'a Presence, IntoIter: Clone>,
+    package: usize,
+) -> Option<u64> {
+    let builders = builders.into_iter();
+    let sightings = builders.clone().filter_map(|builder| builder.held_us[package]);
+    let stops = builders.clone().flat_map(|builder| &builder.outages_us).map(|outage| outage.start);
     let mut moments: Vec<u64> = sightings.chain(stops).collect();
     moments.sort_unstable();
     moments.into_iter().find(|&at_us| {
-        let running = builders.iter().filter(|builder| builder.is_running(at_us));
+        let running = builders.clone().filter(|builder| builder.is_running(at_us));
         running.clone().filter(|builder| builder.holds(package, at_us)).count()
             >= quorum(running.count())
     })

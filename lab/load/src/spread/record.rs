@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use super::Script;
 use super::accounts::Accounts;
 use super::clock::Offset;
+use super::machine::{Machine, Sample};
 use super::periods::Reading;
 use crate::LoadError;
 use crate::hostile::hosts::Finding;
@@ -44,17 +46,20 @@ pub(super) enum Entry {
         answer: Answer,
         reply: Option<String>,
     },
-    /// A builder was first seen to hold these packages, so many milliseconds after they were due.
-    Held { builder: usize, packages: Vec<(u64, u32)> },
+    /// A builder was first seen to hold some packages.
+    Held(Sightings),
     /// A later look did not find one there, which cancels that.
     Dropped { builder: usize, id: u64 },
-    /// A block, with those of its transactions that are timed, numbered through all the packages.
+    /// What a builder said of itself: at the end, and when it was first without a package that it had held.
+    Answers { builder: usize, at_us: u64, answers: Vec<String> },
+    /// A block of so many `txs`, with those that are timed, numbered through all the packages and given as [`steps`].
     Block {
         hash: BlockHash,
         previous: BlockHash,
         height: u32,
         coinbase: Txid,
-        timed_txs: Vec<usize>,
+        txs: usize,
+        timed_txs: Vec<i64>,
     },
     /// A node's tip, liveness, full pool or costs.
     Event(Event),
@@ -64,6 +69,14 @@ pub(super) enum Entry {
     Backlog { txs: usize },
     /// What its nodes spent in one minute of the traffic.
     Minute { minute: usize, reading: Reading },
+    /// How many messages of each kind a builder received in one minute.
+    Messages { minute: usize, builder: usize, kinds: BTreeMap<String, u64> },
+    /// What the host is like.
+    Machine(Machine),
+    /// How it spent one second.
+    Second(usize, Sample),
+    /// The longest time for which a host that was to be cut off could not reach the first builder's.
+    Silence(Range<u64>),
     /// What it found in its part of a hostile run.
     Hostile(Finding),
     /// A node's process had ended, though its host ran.
@@ -72,6 +85,47 @@ pub(super) enum Entry {
     Judged(Box<Subtotal>, Accounts),
     /// It saw the run out.
     Ended,
+}
+
+/// Most of a builder's record, so laid out to compress well.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Sightings {
+    pub(super) builder: usize,
+    /// The packages' numbers, as [`steps`].
+    ids: Vec<i64>,
+    /// How long after it was due each was seen.
+    after_ms: Vec<u32>,
+}
+
+impl Sightings {
+    pub(super) fn one(builder: usize, id: u64, after_ms: u32) -> Self {
+        Self::new(builder, vec![(id as usize, after_ms)])
+    }
+
+    fn new(builder: usize, mut packages: Vec<(usize, u32)>) -> Self {
+        packages.sort_by_key(|(id, _)| *id);
+        let (ids, after_ms): (Vec<_>, _) = packages.into_iter().unzip();
+        Self { builder, ids: steps(ids), after_ms }
+    }
+
+    pub(super) fn packages(&self) -> impl Iterator<Item = (usize, u32)> {
+        numbers(&self.ids).zip(self.after_ms.iter().copied())
+    }
+}
+
+/// Each number less the one before it.
+pub(super) fn steps(numbers: impl IntoIterator<Item = usize>) -> Vec<i64> {
+    let mut last = 0;
+    let step = |number| number as i64 - std::mem::replace(&mut last, number as i64);
+    numbers.into_iter().map(step).collect()
+}
+
+/// Undoes [`steps`].
+pub(super) fn numbers(steps: &[i64]) -> impl Iterator<Item = usize> {
+    steps.iter().scan(0_i64, |last, step| {
+        *last = last.wrapping_add(*step);
+        Some(*last as usize)
+    })
 }
 
 /// A handle on the thread that writes a record.
@@ -155,19 +209,18 @@ fn gather(
     inbox: &Receiver<Request>,
 ) -> (Vec<Entry>, Option<oneshot::Sender<Result<(), LoadError>>>) {
     let (mut entries, mut done) = (Vec::new(), None);
-    let mut held = BTreeMap::<usize, Vec<(u64, u32)>>::new();
+    let mut held = BTreeMap::<usize, Vec<(usize, u32)>>::new();
     for request in inbox.try_iter() {
         match request {
             Request::Close(sender) => done = Some(sender),
             Request::Add(entry) => match *entry {
-                Entry::Held { builder, packages } => {
-                    held.entry(builder).or_default().extend(packages)
-                }
+                Entry::Held(seen) => held.entry(seen.builder).or_default().extend(seen.packages()),
                 entry => entries.push(entry),
             },
         }
     }
-    entries.extend(held.into_iter().map(|(builder, packages)| Entry::Held { builder, packages }));
+    entries
+        .extend(held.into_iter().map(|(builder, seen)| Entry::Held(Sightings::new(builder, seen))));
     (entries, done)
 }
 

@@ -8,13 +8,17 @@ use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
 use ferro_launcher::Plan;
 use ferro_measure::Setup;
-use ferro_workload::{FIRST_ATTACKER_COIN, Part, Profile, Submission, Terrain, Workload};
+use ferro_workload::{Class, FIRST_ATTACKER_COIN, Part, Profile, Submission, Terrain, Workload};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::LoadError;
 use crate::hostile::HIGHEST_FLOOR;
 use crate::hostile::hosts::Timetable;
+use crate::watcher::GIVE_UP_US;
 
 /// How many blocks a reorganization undoes.
 pub(super) const DEPTH: u32 = 6;
@@ -41,6 +45,12 @@ pub struct Script {
     pub reorg_at: Option<Duration>,
     /// Whether the hosts that attack play the hostile benchmark.
     pub hostility: Option<Hostility>,
+    /// Whether the mass exit has simulated signatures. The other rescues always have real ones.
+    pub simulates_exits: bool,
+    /// When the hosts that the plan calls `narrowed` are to have a narrow network.
+    pub narrow: Option<Range<Duration>>,
+    /// When those that it calls `cut-off` are to be cut off from the rest.
+    pub cut: Option<Range<Duration>>,
 }
 
 /// The settings of a hostile run.
@@ -52,6 +62,8 @@ pub struct Hostility {
     pub herd: u32,
     /// The size of the attacks.
     pub scale_percent: u32,
+    /// How long after the run's end the split attacks begin.
+    pub splits_after: Duration,
 }
 
 impl Script {
@@ -64,6 +76,20 @@ impl Script {
         self.settle / 4
     }
 
+    /// How long the builders are asked for a package, before it counts as never arriving.
+    pub(super) fn patience_us(&self) -> u64 {
+        GIVE_UP_US + self.cut.as_ref().map_or(0, |cut| (cut.end - cut.start).as_micros() as u64)
+    }
+
+    /// The moments of the run at which the builders' schedule has a block.
+    pub(super) fn blocks(&self, plan: &Plan) -> impl Iterator<Item = Duration> {
+        let interval_s = plan.block_interval().map(|interval| interval.as_secs());
+        let is_due = move |after_s: &u64| {
+            interval_s.is_some_and(|every_s| (self.start_unix_s + after_s).is_multiple_of(every_s))
+        };
+        (0..self.length().as_secs()).filter(is_due).map(Duration::from_secs)
+    }
+
     /// Whether the script may have set the first builder back at this time.
     pub(super) fn may_rewind(&self, at_us: u64) -> bool {
         let now = Duration::from_micros(at_us);
@@ -72,20 +98,14 @@ impl Script {
 
     /// For a hostile run that starts at `start`.
     pub(super) fn timetable(&self, plan: &Plan, start: Instant) -> Option<Timetable> {
-        let Hostility { fill, herd, scale_percent } = self.hostility?;
-        let is_due = |after_s: &u64| {
-            let interval = plan.block_interval();
-            interval.is_some_and(|interval| {
-                (self.start_unix_s + after_s).is_multiple_of(interval.as_secs())
-            })
-        };
-        let blocks = (0..self.length().as_secs()).filter(is_due);
+        let Hostility { fill, herd, scale_percent, splits_after } = self.hostility?;
         Some(Timetable {
             fill: start.checked_sub(fill).unwrap_or_else(Instant::now),
             start,
             end: start + self.profile.duration,
             settled: start + self.length(),
-            blocks: blocks.map(|after_s| start + Duration::from_secs(after_s)).collect(),
+            splits: start + self.length() + splits_after,
+            blocks: self.blocks(plan).map(|after| start + after).collect(),
             reorganization: self.reorg_at.map(|at| start + at),
             herd,
             scale_percent,
@@ -114,9 +134,15 @@ impl Script {
         let coins = self.coins(plan, None)?;
         let workload =
             Workload::part(&self.profile, &terrain(plan)?, coins, self.seed, Part::Timed);
-        let floor = if self.hostility.is_some() { HIGHEST_FLOOR } else { 0.0 };
+        // A cut may follow a storm, whose junk is then still in the pools.
+        let floor =
+            if self.hostility.is_some() || self.cut.is_some() { HIGHEST_FLOOR } else { 0.0 };
+        let mut stand_ins = StandIns::of(plan, self.seed);
         let timed = workload
             .with_floor(floor)
+            .with_ecdsa_rescues(true)
+            .with_simulated_exits(self.simulates_exits)
+            .map(|package| stand_ins.take_share(package))
             .filter(|package| package.eligible || package.class.is_rescue());
         Ok(timed
             .zip(0..)
@@ -148,7 +174,8 @@ impl Script {
             return Ok(None);
         }
         let all = entries.iter().filter(|node| is_used(**node)).count();
-        let part = Part::Untimed { host, share: own.len() as f64 / all as f64, from: joined };
+        let share = (own.len() + plan.hosts()[host].stands_in) as f64 / (all + absent(plan)) as f64;
+        let part = Part::Untimed { host, share, from: joined };
 
         // An earlier attempt spent under its share of the coins for the time that has passed.
         let coins = self.coins(plan, Some(host))?;
@@ -168,8 +195,9 @@ impl Script {
     /// The coins of one host, or of the timed packages.
     fn coins(&self, plan: &Plan, host: Option<usize>) -> Result<Range<u32>, LoadError> {
         let whole = u64::from(self.profile.genesis_coins());
-        let nodes_before = |host| (0..host).map(|host| plan.share(host).len() as u64).sum::<u64>();
-        let per_node = 2 * whole / entry_nodes(plan).len() as u64 + 1_000;
+        let weights = plan.hosts().iter().map(|host| (host.nodes() + host.stands_in) as u64);
+        let nodes_before = |host| weights.clone().take(host).sum::<u64>();
+        let per_node = 2 * whole / (entry_nodes(plan).len() + absent(plan)) as u64 + 1_000;
         let boundary = |host| whole + per_node * nodes_before(host);
         let range = host.map_or(0..whole, |host| boundary(host)..boundary(host + 1));
         let coin = |offset| {
@@ -185,6 +213,39 @@ impl Script {
 fn entry_nodes(plan: &Plan) -> Vec<usize> {
     let end = plan.nodes() - plan.wallets();
     (plan.builders() % end..end).filter(|node| !plan.is_in_group(*node)).collect()
+}
+
+/// How many relays the network lacks, that some hosts stand in for.
+fn absent(plan: &Plan) -> usize {
+    plan.hosts().iter().map(|host| host.stands_in).sum()
+}
+
+/// Moves the share of the mass exit that absent relays would have had to those that stand in for them.
+/// The other timed packages are few, and stay where they are measured.
+struct StandIns {
+    nodes: Vec<usize>,
+    share: f64,
+    rng: ChaCha8Rng,
+}
+
+impl StandIns {
+    fn of(plan: &Plan, seed: u64) -> Self {
+        let standing = plan.members().into_iter().filter(|it| plan.hosts()[it.host].stands_in > 0);
+        let entries = entry_nodes(plan);
+        Self {
+            nodes: standing.map(|it| it.index).filter(|node| entries.contains(node)).collect(),
+            share: absent(plan) as f64 / (entries.len() + absent(plan)) as f64,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
+    }
+
+    fn take_share(&mut self, package: Submission) -> Submission {
+        let moves = package.class == Class::Exit && self.rng.random_bool(self.share);
+        match self.nodes.choose(&mut self.rng).filter(|_| moves) {
+            Some(&entry_node) => Submission { entry_node, ..package },
+            None => package,
+        }
+    }
 }
 
 fn terrain(plan: &Plan) -> Result<Terrain, LoadError> {
@@ -218,7 +279,43 @@ impl Rewind {
 
 #[cfg(test)]
 mod tests {
+    use ferro_launcher::{Layout, Options};
+
     use super::*;
+
+    #[test]
+    fn a_measured_host_has_the_wallets_that_it_would_have_in_the_larger_network() {
+        let hosts = "192.0.2.1 builders=1\n192.0.2.2 relays=100\n192.0.2.3 relays=9 stands-in=891";
+        let layout = Layout {
+            builder_weight: 3,
+            first_port: 9_000,
+            remote_rpc: false,
+            no_courier_every: None,
+        };
+        let options = Options { nodes: 110, builders: 1, ..Options::default() };
+        let plan = Plan::new(hosts, &options, &layout).unwrap();
+        let profile = Profile::peak(500.0, Duration::from_secs(20));
+        let script = Script {
+            start_unix_s: 0,
+            profile: Profile { exits_per_s: 200.0, rescues_per_s: 0.0, ..profile },
+            seed: 1,
+            first_coin: 0,
+            settle: Duration::ZERO,
+            reorg_at: None,
+            hostility: None,
+            simulates_exits: true,
+            narrow: None,
+            cut: None,
+        };
+        let timed = script.timed(&plan).unwrap();
+        let exits = timed.iter().filter(|package| package.class == Class::Exit);
+        let measured = exits.clone().filter(|package| package.entry_node <= 100).count();
+        let untimed = |host| script.untimed(&plan, host, &timed, Duration::ZERO).unwrap().unwrap();
+        let [own, others] = [1, 2].map(|host| untimed(host).count());
+        for (part, whole) in [(measured, exits.count()), (own, own + others)] {
+            assert!((5..=12).contains(&(100 * part / whole)), "{part} of {whole}");
+        }
+    }
 
     #[test]
     fn only_one_step_back_is_the_scripts_own() {
