@@ -105,3 +105,8 @@ Fewer relays would not cure either failure. So [the large run](large-run.md) has
 It asks what 24 machines cannot: whether rescues, blocks and a builder's cost stay as they are with 25 times the couriers and carriers, and with longer paths for gossip.
 
 Since the third rehearsal, `ferro net host` spares a group's members the relays' `nice`, which eases those runs a little.
+
+## Do the faults strike when the schedule says?
+
+The large run had no power cut, because its order came late. Network namespaces on one machine try the timetable, but not whatever makes faults on real machines, nor a real loss of unsynced writes.
+So 18 small machines play the timetable with little traffic. To go on, the hosts' own records must show every fault within a few seconds of its time, and every record must arrive.
