@@ -78,7 +78,11 @@ fn unix_s() -> u64 {
 
 #[test]
 fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
-    let deployment = Deployment::plan(201, &[""; 3], "--nodes 7 --builders 2 --no-courier-every 2");
+    let deployment = Deployment::plan(
+        201,
+        &["", "", "loses-power"],
+        "--nodes 7 --builders 2 --no-courier-every 2",
+    );
     let [_first, _second, third] = [0, 1, 2].map(|host| deployment.start(host));
     let run = format!("--start {} --seconds 10 --settle 24 --rate 100 --reorg-at 1", unix_s() + 8);
     let load = |host| deployment.on(host, "load", &format!("{run} --record {host}.jsonl"));
@@ -86,6 +90,8 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
 
     // The third host goes down in the middle, and comes back with the same commands.
     until("the first call", || deployment.has_recorded(2, "call"));
+    let vouchers = || fs::read_to_string(deployment.dir.path().join("2.vouchers")).unwrap();
+    until("the first voucher", || vouchers().contains("Acknowledged"));
     drop((third_load, third));
     let _third = deployment.start(2);
     for mut load in [first_load, second_load, load(2)] {
@@ -110,6 +116,7 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     assert!(count("/accounts/fates/confirmed") > 0 && report["accounts"]["first_lost"].is_null());
     assert_eq!(report["faults"]["absences"][0]["host"], 2, "{report}");
     assert!(report["by_host"]["hosts"][1]["idle_percent"][0].is_number(), "{report}");
+    assert!(count("/recalled_txs") > 0, "{report}");
     let saving = &report["phases"][0];
     assert!(saving["limit_s"].as_f64() > Some(0.0) && saving["p90_s"].is_number(), "{report}");
 

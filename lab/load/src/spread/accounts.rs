@@ -9,7 +9,7 @@ use ferro_measure::Ledger;
 use ferro_rpc::client::{CallError, RpcError};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Run;
 
@@ -46,6 +46,14 @@ pub struct Accounts {
     first_lost: Option<Txid>,
 }
 
+/// Acknowledged transactions to ask the nodes about.
+#[derive(Default)]
+pub(super) struct Claims {
+    pub(super) by_node: HashMap<usize, Vec<Txid>>,
+    /// The originals of the bumps.
+    pub(super) bumped: HashSet<Txid>,
+}
+
 #[derive(Deserialize)]
 struct Status {
     state: Fate,
@@ -54,7 +62,20 @@ struct Status {
 impl Accounts {
     /// Goes by the chain, and asks a node about whatever that does not settle.
     pub(super) async fn draw_up(run: &Run) -> Self {
-        let (mut accounts, open, bumped) = run.recorder.read(by_the_chain).await;
+        let (accounts, claims) = run.recorder.read(by_the_chain).await;
+        accounts.settle(run, claims).await
+    }
+
+    /// Asks each node about what it acknowledged before its host lost power, once it is back.
+    pub(super) async fn recall(run: &Run, claims: Claims) -> Self {
+        let are_back = join_all(claims.by_node.keys().map(async |node| {
+            _ = run.nodes[*node].running.subscribe().wait_for(|running| *running).await;
+        }));
+        _ = timeout(2 * PATIENCE, are_back).await;
+        Self::default().settle(run, claims).await
+    }
+
+    async fn settle(mut self, run: &Run, Claims { by_node, bumped }: Claims) -> Self {
         let give_up = Instant::now() + PATIENCE;
         let ask = async |(node, txids): (usize, Vec<Txid>)| {
             let mut fates = Vec::new();
@@ -69,11 +90,11 @@ impl Accounts {
             }
             fates
         };
-        for (txid, fate) in join_all(open.into_iter().map(&ask)).await.into_iter().flatten() {
-            *accounts.fates.entry(fate).or_default() += 1;
-            accounts.first_lost = accounts.first_lost.or((fate == Fate::Lost).then_some(txid));
+        for (txid, fate) in join_all(by_node.into_iter().map(&ask)).await.into_iter().flatten() {
+            *self.fates.entry(fate).or_default() += 1;
+            self.first_lost = self.first_lost.or((fate == Fate::Lost).then_some(txid));
         }
-        accounts
+        self
     }
 
     pub(super) fn add(&mut self, other: Self) {
@@ -89,6 +110,10 @@ impl Accounts {
         self.count(Fate::Lost) + self.count(Fate::Unknown) == 0
     }
 
+    pub(super) fn total(&self) -> usize {
+        self.fates.values().sum()
+    }
+
     fn count(&self, fate: Fate) -> usize {
         self.fates.get(&fate).copied().unwrap_or(0)
     }
@@ -96,7 +121,7 @@ impl Accounts {
 
 impl fmt::Display for Accounts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let all: usize = self.fates.values().sum();
+        let all = self.total();
         writeln!(f, "Accounts  of {all} untimed transactions that were acknowledged:")?;
         for (fate, words) in [
             (Fate::Confirmed, "confirmed"),
@@ -113,8 +138,8 @@ impl fmt::Display for Accounts {
     }
 }
 
-/// What the chain settles, what is left at each node, and the originals of the bumps.
-fn by_the_chain(ledger: &Ledger) -> (Accounts, HashMap<usize, Vec<Txid>>, HashSet<Txid>) {
+/// What the chain settles, and what is left.
+fn by_the_chain(ledger: &Ledger) -> (Accounts, Claims) {
     let confirmations =
         ledger.confirmations(&ledger.acknowledged().map(|package| package.1).collect());
     let is_confirmed =
@@ -126,7 +151,7 @@ fn by_the_chain(ledger: &Ledger) -> (Accounts, HashMap<usize, Vec<Txid>>, HashSe
             false => open.entry(node).or_default().push(txid),
         }
     }
-    (accounts, open, ledger.bumped().collect())
+    (accounts, Claims { by_node: open, bumped: ledger.bumped().collect() })
 }
 
 fn fate(status: Option<Result<Status, CallError>>, was_bumped: bool) -> Fate {

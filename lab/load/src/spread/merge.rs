@@ -91,6 +91,7 @@ struct Merger<'a> {
     dropped: Vec<usize>,
     answers: Vec<Answers>,
     most_block_txs: usize,
+    recalled_txs: usize,
     clocks: Clocks,
 }
 
@@ -130,6 +131,7 @@ impl<'a> Merger<'a> {
             dropped: Vec::new(),
             answers: Vec::new(),
             most_block_txs: 0,
+            recalled_txs: 0,
             clocks: Clocks::default(),
         })
     }
@@ -216,6 +218,10 @@ impl<'a> Merger<'a> {
             Entry::Died { node } => self.nodes_died.push(node),
             Entry::Judged(subtotal, accounts) => {
                 self.subtotals.push(*subtotal);
+                self.accounts.add(accounts);
+            }
+            Entry::Recalled(accounts) => {
+                self.recalled_txs += accounts.total();
                 self.accounts.add(accounts);
             }
             Entry::Ended => stay.has_ended = true,
@@ -310,6 +316,7 @@ impl<'a> Merger<'a> {
             phases: Phases::new(&evidence, &ledger, self.most_block_txs, hostile.as_ref()),
             by_host: Hosts::new(plan, script, &self.logs),
             faults,
+            recalled_txs: self.recalled_txs,
             answers: self.answers,
             simulates_exits: script.simulates_exits,
             hosts_unfinished: self.unfinished,

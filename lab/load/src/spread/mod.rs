@@ -7,6 +7,7 @@
 //! - `record` is the little that a host writes down, and `merge` makes one report of them all.
 //! - `blocks` has the first builder reorganize the chain, and make one more block at the end.
 //! - `periods` reads the costs each minute, and `accounts` asks what became of the untimed traffic.
+//! - `vouchers` lets it ask that after a power loss too.
 //! - `clock` measures how far this host's clock is from the first builder's.
 //! - `machine` reads how the host spends each second, and `messages` what a builder receives.
 //! - From that `evidence`, `hosts` shows each host, `phases` where the time went, and `faults` what they did.
@@ -30,6 +31,7 @@ mod phases;
 mod presence;
 mod record;
 mod script;
+mod vouchers;
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -44,13 +46,14 @@ use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::accounts::Accounts;
+use self::accounts::{Accounts, Claims};
 pub use self::clock::serve_clock;
 use self::machine::Machine;
 pub use self::merge::merge;
 pub use self::outcome::{Clocks, Merged};
 use self::record::{Entry, Record};
 pub use self::script::{Hostility, Script};
+use self::vouchers::Vouchers;
 use super::hostile::hosts::{Parts, Role};
 use super::recorder::Recorder;
 use super::watcher::GIVE_UP_US;
@@ -96,6 +99,9 @@ pub async fn run(
     let start = start_by(offset)?;
     let joined = start.elapsed();
 
+    let path = record.with_extension("vouchers");
+    let vouchers = plan.hosts()[host].loses_power.then(|| Vouchers::open(&path)).transpose();
+    let vouchers = vouchers.map_err(|error| LoadError::File { path, error })?;
     let record = Record::open(record, start)?;
     let witnessed = own.as_ref().filter(|_| is_witness(plan, host));
     let tip = witnessed.map(|(_, (_, setup))| (setup.tip, setup.height));
@@ -128,7 +134,7 @@ pub async fn run(
         let Some((timed, (nodes, setup))) = own else { return Ok(()) };
         let victims = parts.iter().flat_map(Parts::victims).map(|(_, node)| node).collect();
         let visit = Visit { plan, host, script, timed, victims, start, joined, record: &record };
-        visit.load(nodes, setup).await
+        visit.load(nodes, setup, vouchers).await
     };
     let (attacked, loaded, ()) = tokio::join!(hostile, traffic, silence);
     meters.abort();
@@ -152,13 +158,22 @@ struct Visit<'a> {
 }
 
 impl Visit<'_> {
-    async fn load(self, nodes: Vec<Node>, setup: Setup) -> Result<(), LoadError> {
+    async fn load(
+        self,
+        nodes: Vec<Node>,
+        setup: Setup,
+        vouchers: Option<(Vouchers, Claims)>,
+    ) -> Result<(), LoadError> {
         let Self { plan, host, script, timed, victims, start, joined, record } = self;
         let share = plan.share(host);
         let workload = script.untimed(plan, host, &timed, joined)?;
         let is_witness = is_witness(plan, host);
-        let recorder =
-            Recorder::with_tap(setup.clone(), excerpts(record, &share, &timed, is_witness));
+        let (mut vouchers, claims) = vouchers.unzip();
+        let mut excerpt = excerpts(record, &share, &timed, is_witness);
+        let recorder = Recorder::with_tap(setup.clone(), move |event: &Event| {
+            excerpt(event);
+            vouchers.iter_mut().for_each(|vouchers| vouchers.note(event));
+        });
         let (run, tips, feedback) = Run::new(start, setup, nodes, recorder);
         let run = Arc::new(run);
         if !joined.is_zero() {
@@ -186,10 +201,16 @@ impl Visit<'_> {
         let is_measured = plan.hosts()[host].stands_in == 0;
         let counts = share.iter().map(|node| is_measured && !victims.contains(&node.index));
         let counts = Vec::from_iter(counts);
-        let (meters, made_blocks, (), (), ()) = tokio::join!(
+        let recall = async {
+            if let Some(claims) = claims.filter(|_| !joined.is_zero()) {
+                record.add(Entry::Recalled(Accounts::recall(&run, claims).await));
+            }
+        };
+        let (meters, made_blocks, (), (), (), ()) = tokio::join!(
             closing::read_meters(&run.nodes),
             blocks,
             untimed,
+            recall,
             send_timed(&run, &share, &timed, joined.as_micros() as u64, record),
             periods::read(&run, &share, &counts, |minute, reading| record
                 .add(Entry::Minute { minute, reading })),

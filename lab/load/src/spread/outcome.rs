@@ -23,6 +23,8 @@ pub struct Merged {
     pub hosts_unfinished: usize,
     /// Hosts that were absent for part of the run. Their untimed traffic until then is not counted.
     pub hosts_interrupted: usize,
+    /// Transactions that those hosts acknowledged shortly before, and were asked about on their return.
+    pub recalled_txs: usize,
     /// Timed packages that were not sent, or not recorded, since their wallet's host was absent.
     pub unsent: usize,
     /// Times that a builder had a package, and ten seconds later did not.
@@ -142,6 +144,10 @@ impl fmt::Display for Merged {
             (hosts_missing, "hosts left no record, so the run FAILS"),
             (&self.hosts_unfinished, "hosts' records stop short, so the run FAILS"),
             (hosts_interrupted, "hosts were absent for a time, and lost count of untimed traffic"),
+            (
+                &self.recalled_txs,
+                "transactions from before that were asked about, and are in the accounts",
+            ),
             (&self.nodes_died.len(), "nodes died, so the run FAILS"),
             (
                 &self.victims.len(),

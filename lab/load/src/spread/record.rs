@@ -83,6 +83,8 @@ pub(super) enum Entry {
     Died { node: usize },
     /// Its judgement of its own untimed traffic.
     Judged(Box<Subtotal>, Accounts),
+    /// What its nodes still had after a power loss, of what they had acknowledged before it.
+    Recalled(Accounts),
     /// It saw the run out.
     Ended,
 }
