@@ -9,7 +9,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use super::record::{Entry, Record};
 use crate::hostile::hosts::signature_time;
 
 const SYNCS: usize = 9;
@@ -75,7 +74,7 @@ impl Machine {
 }
 
 /// Records each second between these moments that is still to come.
-pub(super) async fn sample(start: Instant, end: Instant, record: Record) {
+pub(super) async fn sample(start: Instant, end: Instant, record: impl Fn(usize, Sample)) {
     let mut last: Option<(Instant, Sample)> = None;
     for second in start.elapsed().as_secs()..=(end - start).as_secs() {
         sleep_until(start + Duration::from_secs(second)).await;
@@ -83,7 +82,7 @@ pub(super) async fn sample(start: Instant, end: Instant, record: Record) {
         if let Some((then, earlier)) = last.replace((now, totals)) {
             let mut spent = std::array::from_fn(|nth| totals.0[nth].saturating_sub(earlier.0[nth]));
             spent[Counter::LengthMs as usize] = (now - then).as_millis() as u64;
-            record.add(Entry::Second(second as usize - 1, Sample(spent)));
+            record(second as usize - 1, Sample(spent));
         }
     }
 }

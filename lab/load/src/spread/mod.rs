@@ -114,7 +114,9 @@ pub async fn run(
     record.add(Entry::Clock(offset));
     record.add(Entry::Machine(machine));
     let end = start + script.length();
-    let meters = tokio::spawn(machine::sample(start, end, record.clone()));
+    let seconds = record.clone();
+    let note = move |second, sample| seconds.add(Entry::Second(second, sample));
+    let meters = tokio::spawn(machine::sample(start, end, note));
     let silence = async {
         if script.cut.is_some()
             && plan.hosts()[host].cut_off
