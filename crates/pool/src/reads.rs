@@ -73,6 +73,20 @@ impl Pool {
         prefetch::touch_ids(slots.iter().map(|slot| self.tx_at(*slot)));
     }
 
+    /// The positions of those prefixes that nothing pooled matches. `matches` is given a position, and the
+    /// [index](TxKey::index) of a transaction that may have that prefix. No transaction is read.
+    pub fn unknown_prefixes(
+        &self,
+        prefixes: &[u32],
+        matches: impl Fn(usize, usize) -> bool,
+    ) -> Vec<usize> {
+        let fetched = prefetch::ahead(prefixes, |prefix| self.lookup.prefetch_prefix(*prefix));
+        let is_unknown = |(at, prefix): &(usize, &u32)| {
+            !self.lookup.near_prefix(**prefix).any(|slot| matches(*at, slot.number() as usize))
+        };
+        fetched.enumerate().filter(is_unknown).map(|(at, _)| at).collect()
+    }
+
     /// Warms the cache for judging `tx`, without waiting.
     pub fn prefetch_for(&self, tx: &Tx) {
         self.lookup.prefetch(tx);

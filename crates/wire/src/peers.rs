@@ -49,6 +49,8 @@ pub struct Features(pub u8);
 impl Features {
     /// None.
     pub const NONE: Self = Self(0);
+    /// [The feed](crate::gossip::feed).
+    pub const FEED: Self = Self(1);
 
     /// Whether all of `other` are among these.
     pub fn contains(self, other: Self) -> bool {

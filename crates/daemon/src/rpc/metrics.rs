@@ -275,6 +275,14 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
         gossip.timeouts as f64);
     page.add("ferro_gossip_pauses_total", "Times that a peer in debt was made to wait.",
         gossip.pauses as f64);
+    let feed = node.gossip().feed_status();
+    page.add("ferro_feed_active", "Whether a feed has taken the place of offers.", feed.is_fed);
+    page.add("ferro_feed_followers", "Peers that get this node's batches.", feed.followers as f64);
+    page.add("ferro_feed_misses_total", "Packages that an audit brought, and the feed should have.",
+        gossip.audit_finds as f64);
+    page.add_by("ferro_feed_partings_total", "Times that the node left its upstream.", "reason",
+        ["blameless", "overflow", "stale", "junk", "withholding"]
+            .map(|reason| (reason, gossip.partings.get(reason).copied().unwrap_or(0))));
     let reasons = Reason::ALL.iter().map(|reason| reason.as_str());
     page.add_by("ferro_gossip_refusals_total", "Packages from peers that were refused.", "reason",
         reasons.map(|reason| (reason, gossip.refusals.get(reason).copied().unwrap_or(0))));

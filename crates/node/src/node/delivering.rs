@@ -48,6 +48,9 @@ impl Node {
         let now = self.clock.now;
         match effect {
             Effect::Package { id, contents, is_new } => {
+                if is_new {
+                    self.gossip.note_own_package(now);
+                }
                 self.drive_delivery(|delivery, cx| delivery.keep_package(id, contents, is_new, cx));
             }
             Effect::Payment { id, contents, is_new } => {

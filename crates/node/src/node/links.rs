@@ -91,7 +91,7 @@ impl Node {
     }
 
     pub(super) fn handle_peers_timeout(&mut self) {
-        let usefulness = |link| self.gossip.peer_stats(link).map_or(0, |stats| stats.accepted);
+        let usefulness = |link| self.gossip.usefulness(link);
         self.peers.handle_timeout(&mut self.outbox, self.clock.now, usefulness);
         self.outputs.extend(self.peers.poll_contacts(self.clock.now).map(Output::RememberContacts));
     }
@@ -118,12 +118,14 @@ impl Node {
         if peer.purpose != Purpose::Rescue {
             self.listen_on(peer);
         }
+        let is_added = self.peers.is_added(peer.id);
         if peer.purpose == Purpose::Gossip {
             // Gossip first, or a builder that waits for its peers' pools would not count this one.
             self.drive_gossip(|gossip, context| gossip.handle_peer_up(peer, context));
+            let features = self.peers.info(peer.link).map(|info| info.features);
+            self.gossip.handle_features(peer.link, features.unwrap_or_default(), is_added);
             self.drive_blocks(|blocks, context| blocks.handle_peer_up(peer, context));
         }
-        let is_added = self.peers.is_added(peer.id);
         self.drive_delivery(|delivery, cx| delivery.handle_peer_up(peer, is_added, cx));
     }
 

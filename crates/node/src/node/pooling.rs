@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::{Tx, prefetch};
 use ferro_pool::{Bid, BidAccepted, Change, Options, Pool, Refusal};
-use ferro_relay::gossip::{Context, Gossip};
+use ferro_relay::gossip::{Context, Gossip, Roots};
 use ferro_wire::Moment;
 
 use crate::{Node, PoolLog};
@@ -45,12 +45,13 @@ impl Node {
     /// Gives gossip an input.
     pub(super) fn drive_gossip(&mut self, input: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
         let trails_for = self.readiness.trails_for(&self.situation());
+        let has_courier = self.courier().hears_a_builder();
         let mut context = Context {
             clock: self.clock,
             is_ready: self.is_relaying(),
             is_connecting: !trails_for.is_zero() && trails_for < BLOCK_FIRST,
-            is_unanswered: !self.delivery.is_answered(self.clock.now)
-                || !self.courier().hears_a_builder(),
+            is_unanswered: !self.delivery.is_answered(self.clock.now) || !has_courier,
+            roots: Roots { params: self.chain.params(), key: self.orders.key(), has_courier },
             pool: &mut self.pool,
             view: &self.chain,
             intake: &mut self.intake,
@@ -62,14 +63,25 @@ impl Node {
 
     pub(super) fn poll_pool_timeout(&self) -> Moment {
         let wants_restore = self.pool.wants_restore() && !self.chain.is_between_tips();
-        let has_work = wants_restore || self.pool.wants_to_drop() || !self.pool.is_optimal();
+        let has_work = wants_restore
+            || self.has_feed_to_take()
+            || self.pool.wants_to_drop()
+            || !self.pool.is_optimal();
         if has_work { Moment::START } else { self.gossip.poll_timeout() }
     }
 
     pub(super) fn handle_pool_timeout(&mut self) {
         self.pool.improve(IMPROVE_OPS);
         self.drop_passed_over();
+        if self.has_feed_to_take() {
+            self.drive_gossip(Gossip::take_feed);
+            self.publish_pool_changes();
+        }
         self.drive_gossip(Gossip::handle_timeout);
+    }
+
+    fn has_feed_to_take(&self) -> bool {
+        self.gossip.poll_feed() <= self.clock.now && !self.chain.is_between_tips()
     }
 
     /// Lets back in what the last input freed, and tells the other parts of every change.

@@ -16,7 +16,9 @@ use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 
 use super::context::{Common, Context};
 use super::inventory::Inventory;
+use super::marks::Way;
 use super::packing::{self, LIGHT_BYTES, Listing};
+use super::recent::Recent;
 use crate::{Budget, FairQueue};
 
 /// Without a hurry, every link has a turn in this many ticks. A message costs far more than the offers in it, and each
@@ -119,9 +121,13 @@ impl Announcer {
             | Change::Removed { cause: RemoveCause::Confirmed, .. } => {}
             Change::Added { ref tx, .. } if inventory.quiet.contains(&Fingerprint::of(tx)) => {}
             Change::Added { key, ref tx, cause } => {
-                let again =
-                    cause == AddCause::Restored || inventory.refusals.contains(Fingerprint::of(tx));
-                self.queue(key, tx, again, inventory);
+                let way = inventory.marks.way(key, tx);
+                // The feed has seen to that already.
+                if way != Some(Way::Fed) {
+                    let again = cause == AddCause::Restored
+                        || inventory.refusals.contains(Fingerprint::of(tx));
+                    self.queue(key, tx, again, inventory).is_left_to_feed = way.is_some();
+                }
             }
             // Otherwise anyone who can spend from a payment could hide it behind one child after another.
             Change::Removed { ref tx, .. } => {
@@ -137,8 +143,33 @@ impl Announcer {
     /// Offers a pooled transaction's chunk to every neighbour once more.
     pub(super) fn reoffer(&mut self, key: TxKey, pool: &Pool, inventory: &mut Inventory) {
         for entry in pool.chunk_of(key).iter().flat_map(Chunk::entries) {
-            self.queue(entry.key, entry.tx, true, inventory);
+            self.queue(entry.key, entry.tx, true, inventory).is_left_to_feed = false;
         }
+    }
+
+    /// Offers a pooled transaction to those who have not been told of it. One with a `way` is left to their feeds.
+    pub(super) fn offer<'a>(
+        &mut self,
+        key: TxKey,
+        tx: &Tx,
+        way: Option<Way>,
+        inventory: &'a mut Inventory,
+    ) -> &'a mut Recent {
+        let again = way.is_some() && inventory.refusals.contains(Fingerprint::of(tx));
+        let recent = self.queue(key, tx, again, inventory);
+        recent.is_left_to_feed = way.is_some();
+        recent
+    }
+
+    /// The position in the log up to which all is listed.
+    pub(super) fn listed(&self) -> usize {
+        self.listed
+    }
+
+    /// Takes a batch's package from the rates for offers, unless something waits for those.
+    pub(super) fn try_spend(&mut self, bytes: u64, now: Moment) -> bool {
+        let Lane { budget, waiting } = &mut self.lanes[usize::from(bytes > LIGHT_BYTES)];
+        waiting.is_empty() && budget.try_spend(bytes, now)
     }
 
     /// No bytes withdraw all earlier invitations.
@@ -204,13 +235,20 @@ impl Announcer {
         }
     }
 
-    fn queue(&mut self, key: TxKey, tx: &Tx, again: bool, inventory: &mut Inventory) {
+    fn queue<'a>(
+        &mut self,
+        key: TxKey,
+        tx: &Tx,
+        again: bool,
+        inventory: &'a mut Inventory,
+    ) -> &'a mut Recent {
         let recent = inventory.recent.touch(Fingerprint::of(tx), self.listed);
         if again {
             recent.displace();
         }
         (recent.key, recent.again) = (Some(key), recent.again || again);
         self.backlog.push((key, false));
+        recent
     }
 
     /// Stops hiding the payments that a neighbour has offered, or whose time is up.
@@ -242,7 +280,10 @@ impl Announcer {
             let Some(listing) = Listing::of(key, pool).or_else(alone) else { continue };
             let Lane { budget, waiting } =
                 &mut self.lanes[usize::from(listing.bytes > LIGHT_BYTES)];
-            if waiting.is_empty() && budget.try_spend(listing.bytes, now) {
+            let is_paid = |tx| !self.is_builder && inventory.marks.way(key, tx) == Some(Way::Fed);
+            if pool.tx(key).is_some_and(is_paid)
+                || waiting.is_empty() && budget.try_spend(listing.bytes, now)
+            {
                 self.publish((key, listing), &mut paid_for, inventory, pool);
                 continue;
             }
@@ -278,6 +319,8 @@ impl Announcer {
         let Some(fingerprint) = pool.tx(key).map(Fingerprint::of) else { return };
         let entry = recent.touch(fingerprint, self.listed);
         (entry.key, entry.listing) = (Some(key), Some(listing));
+        // All that a builder lists goes into its batches.
+        entry.is_left_to_feed |= self.is_builder;
         for key in packing::ancestors_in_chunk(key, pool) {
             paid_for.insert(key);
             if let Some(ancestor) = pool.tx(key).and_then(|tx| recent.find(Fingerprint::of(tx))) {
@@ -317,6 +360,8 @@ impl Link {
             let (Some(key), Some(listing)) = (recent.key, recent.listing) else { continue };
             if recent.known & neighbour.bit != 0
                 || listing.sat_per_kvb < neighbour.floor_sat_per_kvb
+                || recent.is_left_to_feed
+                    && listing.sat_per_kvb >= neighbour.offered_below_sat_per_kvb
             {
                 continue;
             }

@@ -6,6 +6,7 @@ use ferro_chain::ChainView;
 use ferro_pool::Pool;
 use ferro_wire::{Clock, LinkId};
 
+use super::feed::Roots;
 use super::inventory::Inventory;
 use super::neighbour::Neighbour;
 use super::sketching::Sketcher;
@@ -32,6 +33,8 @@ pub struct Context<'a> {
     pub is_connecting: bool,
     /// Whether delivery is failing, or could not take a neighbour's package straight to a builder.
     pub is_unanswered: bool,
+    /// What the feed needs.
+    pub roots: Roots<'a>,
     /// Where messages go.
     pub outbox: &'a mut Outbox,
 }

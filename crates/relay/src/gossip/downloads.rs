@@ -38,7 +38,7 @@ pub(super) struct Downloads {
     /// No window is wider than this.
     widest_bytes: u64,
     behind_until: Moment,
-    /// Whether most of our outbound peers fail to deliver.
+    /// Whether most of our outbound peers fail to deliver, or our upstreams withhold.
     pub(super) is_besieged: bool,
 }
 
@@ -76,6 +76,16 @@ impl Downloads {
         let peer = self.suppliers.get_mut(&link).zip(neighbours.get_mut(&link));
         let (supplier, neighbour) = peer.expect("the link is up");
         Fetcher { supplier, neighbour, in_flight: &mut self.in_flight, inventory, stats, cx }
+    }
+
+    /// How many of a peer's packages the intake has.
+    pub(super) fn judging(&self, link: LinkId) -> usize {
+        self.suppliers[&link].judging.len()
+    }
+
+    /// How one of those came.
+    pub(super) fn source_of(&self, link: LinkId, token: u64) -> Option<Source> {
+        self.suppliers.get(&link)?.judging.get(&token).map(|request| request.want.source)
     }
 
     pub(super) fn is_hurried(&self) -> bool {
@@ -132,6 +142,7 @@ impl Downloads {
     pub(super) fn tick(
         &mut self,
         (period, late_by): (Duration, Duration),
+        have_audits_failed: bool,
         common: &mut Common,
         cx: &mut Context<'_>,
     ) -> Vec<LinkId> {
@@ -139,9 +150,9 @@ impl Downloads {
         let vote = |(link, supplier): (&LinkId, &Supplier)| match &common.neighbours[link] {
             neighbour if neighbour.peer.direction == Direction::Inbound => 0,
             _ if supplier.window.record(now) == Record::Bad => -1,
-            neighbour => i32::from(neighbour.stats.accepted > 0),
+            neighbour => i32::from(neighbour.stats.accepted + neighbour.stats.sound_names > 0),
         };
-        self.is_besieged = self.suppliers.iter().map(vote).sum::<i32>() < 0;
+        self.is_besieged = have_audits_failed || self.suppliers.iter().map(vote).sum::<i32>() < 0;
         let awaits_us = |(link, supplier): (&LinkId, &Supplier)| {
             !common.neighbours[link].is_stranger() && supplier.window.is_trickle()
         };

@@ -36,6 +36,8 @@ pub(super) const MAX_WAIT: Duration = Duration::from_millis(500);
 const QUEUED_WANTS: [usize; 2] = [1 << 16, 1 << 15];
 /// The wants that one call takes from a queue, so that a flood of offers cannot make a long turn.
 const WANTS_PER_TURN: usize = 2 * MAX_ITEMS;
+/// So many sound names in an audit count as one useful answer.
+const NAMES_PER_ANSWER: usize = 16;
 /// The requests that all peers together may owe, if [`Settings::limit_each_peer`] is off.
 const UNDEFENDED_WINDOW: usize = 1024;
 
@@ -141,21 +143,46 @@ impl Fetcher<'_, '_> {
 
     /// Each package counts as the answer to a request for its last transaction.
     pub(super) fn handle_pushes(&mut self, packages: Vec<Package>) -> Result<(), &'static str> {
-        // What it pays is not known, and a question about it must not get ahead of the peer's real offers.
-        let feerate = Magnitude::of_feerate(self.cx.pool.floor());
         for package in packages {
-            let target = package.last().ok_or("an empty push")?.clone();
-            let (id, size) =
-                (self.neighbour.salt().short_id(&target), Magnitude::of(bytes_of(&package)));
-            let want = Want::new(Offer { id, feerate, size }, Source::Fresh);
-            // The copy that has been asked of another peer will be wasted, unless that one is a withholder.
-            let races =
-                self.in_flight.asked.get(&id.prefix).is_some_and(|(.., delivers)| *delivers);
-            self.neighbour.stats.needless += u64::from(races);
-            let request = self.supplier.window.open(want, self.cx.clock.now);
-            self.submit(request, &target, package);
+            if package.is_empty() {
+                return Err("an empty push");
+            }
+            self.take_unasked(package, Source::Fresh);
         }
         Ok(())
+    }
+
+    /// Hands a package of a push or a batch to the intake.
+    pub(super) fn take_unasked(&mut self, package: Package, source: Source) {
+        let Some(target) = package.last().cloned() else { return };
+        // What it pays is not known, and a question about it must not get ahead of the peer's real offers.
+        let feerate = Magnitude::of_feerate(self.cx.pool.floor());
+        let (id, size) =
+            (self.neighbour.salt().short_id(&target), Magnitude::of(bytes_of(&package)));
+        let want = Want::new(Offer { id, feerate, size }, source);
+        // The copy that has been asked of another peer will be wasted, unless that one is a withholder.
+        let races = self.in_flight.asked.get(&id.prefix).is_some_and(|(.., delivers)| *delivers);
+        self.neighbour.stats.needless += u64::from(races);
+        let request = self.supplier.window.open(want, self.cx.clock.now);
+        self.submit(request, &target, package);
+    }
+
+    /// Counts a package of a batch that the pool has accepted at once, or had already.
+    pub(super) fn note_fed(&mut self, txs: &[Tx], accepted: Option<&Accepted>) {
+        let members = accepted.iter().flat_map(|accepted| &accepted.members);
+        let added = members.filter(|member| member.standing == MemberOutcome::Added).count() as u64;
+        self.supplier.window.note_answer(true);
+        self.stats.bodies += txs.len() as u64;
+        self.stats.duplicate_bodies += txs.len() as u64 - added;
+        self.stats.accepted += added;
+        self.neighbour.stats.accepted += added;
+    }
+
+    /// The peer has named so many that we hold. Beside a feed it is asked for so little else that a few stale answers would
+    /// give it a bad record.
+    pub(super) fn note_sound_names(&mut self, count: usize) {
+        self.neighbour.stats.sound_names += count as u64;
+        (0..count.div_ceil(NAMES_PER_ANSWER)).for_each(|_| self.supplier.window.note_answer(true));
     }
 
     pub(super) fn handle_verdicts(&mut self, verdicts: &[Verdict]) {

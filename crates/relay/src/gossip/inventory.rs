@@ -9,6 +9,7 @@ use ferro_pool::{Change, Pool, RemoveCause, TxKey};
 use ferro_wire::gossip::{Package, Salt, ShortId};
 use ferro_wire::{Fingerprint, Moment};
 
+use super::marks::Marks;
 use super::neighbour::Neighbour;
 use super::packing::{companions, package_of};
 use super::recent::{Recent, Recents};
@@ -23,6 +24,7 @@ const HEAP_ENTRIES: usize = 1 << 10;
 pub(super) struct Inventory {
     pub(super) recent: Recents,
     pub(super) refusals: Refusals,
+    pub(super) marks: Marks,
     /// What the pool has taken from a rival branch, and is neither announced nor listed until the
     /// neighbours have been told of that branch.
     pub(super) quiet: BTreeSet<Fingerprint>,
@@ -44,6 +46,7 @@ impl Inventory {
         Self {
             recent: Recents::new(KeyedHasher::new(seed)),
             refusals: Refusals::default(),
+            marks: Marks::default(),
             quiet: BTreeSet::new(),
             hidden: BTreeMap::new(),
             paced: BTreeSet::new(),

@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use ferro_chain::OutPoint;
 use ferro_pool::{Chunk, ChunkCursor, Pool};
+use ferro_wire::Moment;
 use ferro_wire::gossip::{MAX_ITEMS, Magnitude, Offer, Sketch, sat_per_kvb};
 
 use super::context::Common;
+use super::feed::RIPE;
 use super::inventory::Inventory;
 use super::neighbour::Neighbour;
 use super::packing::{Listing, bytes_at, is_relayable};
@@ -25,6 +27,7 @@ pub(super) struct List<'a> {
     pool: &'a Pool,
     inventory: &'a Inventory,
     sketcher: &'a Sketcher,
+    now: Moment,
     pub(super) offers: Vec<Offer>,
     cost_bytes: u64,
     /// The chunks that were named to compare them with a sketch, which that cost leaves out.
@@ -32,12 +35,18 @@ pub(super) struct List<'a> {
 }
 
 impl<'a> List<'a> {
-    pub(super) fn new(neighbour: &'a Neighbour, common: &'a Common, pool: &'a Pool) -> Self {
+    pub(super) fn new(
+        neighbour: &'a Neighbour,
+        common: &'a Common,
+        pool: &'a Pool,
+        now: Moment,
+    ) -> Self {
         Self {
             neighbour,
             pool,
             inventory: &common.inventory,
             sketcher: &common.sketcher,
+            now,
             offers: Vec::new(),
             cost_bytes: LISTING_COST_BYTES,
             named: 0,
@@ -71,7 +80,7 @@ impl<'a> List<'a> {
                 range
             });
             self.named += 1;
-            if difference.includes(chunk) {
+            if difference.includes(chunk) && !self.is_on_its_way(chunk) {
                 self.add_chunk(chunk);
             }
             if self.offers.len() > limit || self.cost_bytes > LIST_BYTES {
@@ -107,6 +116,12 @@ impl<'a> List<'a> {
     /// What it is charged in all.
     pub(super) fn charge_bytes(&self) -> u64 {
         self.cost_bytes + self.named * NAMING_COST_BYTES
+    }
+
+    /// Whether the neighbour's feed is about to bring a chunk. If that fails to, an audit or an offer follows.
+    fn is_on_its_way(&self, chunk: Chunk<'_>) -> bool {
+        sat_per_kvb(chunk.feerate()) >= self.neighbour.offered_below_sat_per_kvb
+            && chunk.keys().all(|key| self.inventory.marks.is_younger(key, RIPE, self.now))
     }
 
     /// What is listed is fetched with its whole chunk.

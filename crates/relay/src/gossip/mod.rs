@@ -4,6 +4,7 @@
 //!
 //! | Part | What it does |
 //! |---|---|
+//! | `feed` | Brings nearly everything in one peer's batches, so that the parts below deal only with the rest. |
 //! | `announcer` | Offers what the pool accepted, in eight bytes each, in batches and at a bounded rate. |
 //! | `downloads` | Asks one peer for each offer (`fetching`), within that peer's `window`, and hands the answer to the intake. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
@@ -22,9 +23,11 @@ mod allowance;
 mod announcer;
 mod context;
 mod downloads;
+mod feed;
 mod fetching;
 mod inventory;
 mod lists;
+mod marks;
 mod neighbour;
 mod packing;
 mod recent;
@@ -57,6 +60,8 @@ use self::announcer::Announcer;
 use self::context::Common;
 pub use self::context::Context;
 use self::downloads::Downloads;
+use self::feed::Feed;
+pub use self::feed::{FeedStatus, Roots};
 use self::inventory::Inventory;
 use self::neighbour::{Neighbour, NeighbourSet};
 pub use self::refill::Heard;
@@ -82,11 +87,14 @@ const UNASKED: Rates = Rates {
 /// What any message is charged, so that a flood of empty ones is paid for too. Its offers are not
 /// charged, because an attacker can give an honest peer any number of transactions to offer.
 const MESSAGE_COST_BYTES: u64 = 64;
+/// How long a node that has a feed waits for that to bring its own payment. Offers are so rare then that the first names the source.
+const HIDDEN_BESIDE_FEED: Duration = Duration::from_millis(4_500);
 
 /// One node's gossip.
 pub struct Gossip {
     common: Common,
     announcer: Announcer,
+    feed: Feed,
     downloads: Downloads,
     serving: Serving,
     sync: PoolSync,
@@ -102,6 +110,7 @@ impl Gossip {
     /// Starts with no neighbours. `seed` must be secret.
     pub fn new(settings: Settings, is_builder: bool, seed: [u8; 32], now: Moment) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
+        let name = xxhash_rust::xxh3::xxh3_64(&seed) as u32;
         let period = Duration::from_millis(settings.tick_ms.max(1));
         Self {
             ticker: Ticker::new(period, now + period.mul_f64(rng.random())),
@@ -112,6 +121,7 @@ impl Gossip {
                 stats: GossipStats::default(),
             },
             announcer: Announcer::new(is_builder, now),
+            feed: Feed::new(settings.feed, is_builder, name, now),
             downloads: Downloads::new(is_builder, settings, rng.random()),
             serving: Serving::new(now),
             sync: PoolSync::new(now),
@@ -146,6 +156,7 @@ impl Gossip {
     pub fn handle_peer_down(&mut self, link: LinkId) {
         self.common.neighbours.remove(&link);
         self.announcer.remove_peer(link);
+        self.feed.remove_peer(link);
         self.downloads.remove_peer(link);
         self.serving.remove_peer(link);
         self.unasked.remove_peer(link);
@@ -181,7 +192,11 @@ impl Gossip {
                 verdicts.iter().filter(|verdict| matches!(verdict.outcome, Outcome::Accepted(_)));
             let bytes = accepted.map(|verdict| bytes_of(&verdict.txs)).sum();
             self.unasked.budget(neighbour, u64::MAX, cx.clock.now).refund(bytes);
+            if self.feed.is_in_use() {
+                self.pass_on_verdicts(link, verdicts, cx);
+            }
             self.downloads.fetcher(link, &mut self.common, cx).handle_verdicts(verdicts);
+            self.end_slice(link, cx);
             self.ticker.wake(cx.clock.now);
         }
     }
@@ -231,6 +246,8 @@ impl Gossip {
     /// offers it to us, or `until`. That is not worth the wait while most of our peers fail to deliver.
     pub fn hide(&mut self, payment: &Tx, pool: &Pool, until: Moment, now: Moment) {
         if let Some(key) = pool.key_of(&payment.txid()).filter(|_| !self.downloads.is_besieged) {
+            let until =
+                if self.feed.is_fed() { until.max(now + HIDDEN_BESIDE_FEED) } else { until };
             self.common.inventory.hidden.insert(Fingerprint::of(payment), (key, until));
             self.common.sketcher.set_digest(key, 0);
             self.ticker.wake(now);
@@ -293,6 +310,11 @@ impl Gossip {
         &self.common.stats
     }
 
+    /// A total that rises while a neighbour is of use. A sound auditor is, though it brings nothing.
+    pub fn usefulness(&self, link: LinkId) -> u64 {
+        self.peer_stats(link).map_or(0, |stats| stats.accepted + stats.sound_names)
+    }
+
     /// What the peer on a gossip link has brought, and cost.
     pub fn peer_stats(&self, link: LinkId) -> Option<PeerStats> {
         self.common.neighbours.get(&link).map(|neighbour| neighbour.stats)
@@ -320,6 +342,7 @@ impl Gossip {
             }
             (_, GossipMessage::Announce { again, offers }) => {
                 let source = if again { Source::Again } else { Source::Fresh };
+                self.echo_offers(link, &offers, cx);
                 self.take_offers(link, &offers, source, cx);
             }
             (_, GossipMessage::Page { end, offers }) => self.take_page(link, end, &offers, cx)?,
@@ -350,6 +373,7 @@ impl Gossip {
                 }
                 self.serving.request_spenders(link, &coins);
             }
+            (_, GossipMessage::Feed(message)) => self.handle_feed_message(link, message, cx)?,
             (_, GossipMessage::Undone { tip }) => self.sync.handle_undone(link, tip, cx),
         }
         self.ticker.wake(now);
@@ -401,17 +425,22 @@ impl Gossip {
                 let bytes = packages.iter().map(|package| bytes_of(package)).sum();
                 self.downloads.fetcher(link, &mut self.common, cx).supplier.window.admit(bytes)
             }
+            GossipMessage::Feed(message) => self.feed.unasked_bytes(link, message),
             _ => MESSAGE_COST_BYTES,
         }
     }
 
     fn tick(&mut self, cx: &mut Context<'_>) {
-        let (common, period, now) = (&mut self.common, self.ticker.period, cx.clock.now);
-        for link in self.downloads.tick((period, now - self.ticker.next), common, cx) {
+        let (period, now) = (self.ticker.period, cx.clock.now);
+        let (late_by, is_besieged) = (now - self.ticker.next, self.feed.is_besieged(now));
+        for link in self.downloads.tick((period, late_by), is_besieged, &mut self.common, cx) {
             self.sync.note_missed(link, now);
         }
-        self.announcer.tick(self.downloads.is_hurried(), common, cx);
-        let downloads = &self.downloads;
+        let is_holding = self.release_held(cx.pool, now);
+        self.announcer.tick(self.downloads.is_hurried(), &mut self.common, cx);
+        let feed_due = self.tick_feed(late_by, cx);
+        let is_feeding = is_holding || self.has_unsent_batch();
+        let (common, downloads) = (&mut self.common, &self.downloads);
         let has_queue = |link| downloads.has_queue(link);
         self.sync.tick((has_queue, downloads.is_fetching_listed()), common, cx);
         let measure = |link| (self.sync.round_trip(link), downloads.is_prompt(link, now));
@@ -422,11 +451,13 @@ impl Gossip {
             cx.outbox.pause(*link, now + 2 * period);
         }
         let is_busy = self.serving.tick(self.rng.random::<u8>().into(), common)
+            || is_feeding
             || downloads.is_busy()
             || self.announcer.is_busy()
             || self.sync.is_busy()
             || !common.inventory.hidden.is_empty();
         self.ticker.rest(is_busy, now);
+        self.ticker.wake_by(feed_due, now);
     }
 
     #[cfg(test)]

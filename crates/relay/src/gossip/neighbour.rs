@@ -20,6 +20,8 @@ pub(super) struct Neighbour {
     /// The salt of the ids that it offers, once it has said.
     pub(super) their_salt: Option<Salt>,
     pub(super) floor_sat_per_kvb: u64,
+    /// Its feed brings what pays this or more, so that is not offered to it.
+    pub(super) offered_below_sat_per_kvb: u64,
     pub(super) stats: PeerStats,
     /// What we have lately offered it, less what it has fetched. That much is free for it to fetch.
     pub(super) credit_bytes: u64,
@@ -28,7 +30,16 @@ pub(super) struct Neighbour {
 impl Neighbour {
     pub(super) fn new(peer: Peer, bit: NeighbourSet, our_salt: Salt) -> Self {
         let (their_salt, floor_sat_per_kvb, stats, credit_bytes) = Default::default();
-        Self { peer, bit, our_salt, their_salt, floor_sat_per_kvb, stats, credit_bytes }
+        Self {
+            peer,
+            bit,
+            our_salt,
+            their_salt,
+            floor_sat_per_kvb,
+            offered_below_sat_per_kvb: u64::MAX,
+            stats,
+            credit_bytes,
+        }
     }
 
     /// Whether anyone could have opened this link: we did not choose it, and it is no builder.

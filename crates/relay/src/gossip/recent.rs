@@ -38,6 +38,8 @@ pub(super) struct Recent {
     pub(super) rides_with: Option<u32>,
     /// It has been here before, so neighbours may remember refusing it.
     pub(super) again: bool,
+    /// It is not offered to neighbours whose feeds should bring it.
+    pub(super) is_left_to_feed: bool,
 }
 
 impl Recent {
@@ -109,8 +111,9 @@ impl Recents {
             |at| self.hasher.hash(&prefix(at)),
         );
         let latest = cell.or_insert(end as u32).into_mut();
-        let (key, listing, known, rides_with, again) = Default::default();
-        let mut recent = Recent { fingerprint, key, listing, known, rides_with, again };
+        let (key, listing, known, rides_with, again, is_left_to_feed) = Default::default();
+        let mut recent =
+            Recent { fingerprint, key, listing, known, rides_with, again, is_left_to_feed };
         let index = index(*latest, start);
         if self.log.get(index).is_some_and(|former| former.fingerprint == fingerprint) {
             if start + index >= position {

@@ -181,7 +181,7 @@ impl Serving {
         if budget.left(now) == 0 {
             return;
         }
-        let mut list = List::new(&common.neighbours[&link], common, cx.pool);
+        let mut list = List::new(&common.neighbours[&link], common, cx.pool, now);
         let paid_bytes = list.add_spenders(&mut client.coins);
         if !list.offers.is_empty() {
             let offers = std::mem::take(&mut list.offers);

@@ -10,6 +10,8 @@ pub struct Settings {
     pub tick_ms: u64,
     /// Whether packages that the courier cannot deliver go through carriers, and this node is one itself.
     pub express: bool,
+    /// Whether a relay follows one peer's batches, and any node feeds others. Off, it uses only offers.
+    pub feed: bool,
     /// Whether a request moves on from a peer that does not answer. Off only to show the attack.
     pub move_on: bool,
     /// Whether each peer has its own limit on unanswered requests. Off, all share one, and offers
@@ -25,6 +27,7 @@ impl Default for Settings {
         Self {
             tick_ms: 100,
             express: true,
+            feed: true,
             move_on: true,
             limit_each_peer: true,
             refuse_by_witness: true,

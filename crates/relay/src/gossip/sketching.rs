@@ -44,6 +44,10 @@ impl Sketcher {
         }
     }
 
+    pub(super) fn digest(&self, index: usize) -> u64 {
+        self.digests.get(index).copied().unwrap_or(0)
+    }
+
     /// A transaction whose digest is 0 shows in no sketch.
     pub(super) fn set_digest(&mut self, key: TxKey, digest: u64) {
         self.digests.resize(self.digests.len().max(key.index() + 1), 0);

@@ -25,6 +25,10 @@ pub struct GossipStats {
     pub timeouts: u64,
     /// Times that a peer over an allowance was not read, or not served, for a while.
     pub pauses: u64,
+    /// Packages that an audit brought, and the feed should have.
+    pub audit_finds: u64,
+    /// Times that the node left its upstream, by reason.
+    pub partings: BTreeMap<&'static str, u64>,
 }
 
 /// What one peer has brought, and cost.
@@ -34,6 +38,8 @@ pub struct PeerStats {
     pub accepted: u64,
     /// Its new offers of what we had or got elsewhere, and its packages that were refused again.
     pub needless: u64,
+    /// The names in its audits, and its offers beside a feed, of what we had.
+    pub sound_names: u64,
     /// The bytes of its transactions that were refused, or already pooled.
     pub wasted_bytes: u64,
     /// Requests that it did not answer in time.

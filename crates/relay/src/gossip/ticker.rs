@@ -34,6 +34,13 @@ impl Ticker {
         }
     }
 
+    /// Makes sure of the first tick after `due`.
+    pub(super) fn wake_by(&mut self, due: Moment, now: Moment) {
+        if due < self.next {
+            self.next = self.next.min(self.latest(due.max(now)) + self.period);
+        }
+    }
+
     /// The last moment in the rhythm that is not after `now`.
     fn latest(&self, now: Moment) -> Moment {
         let period_micros = self.period.as_micros();

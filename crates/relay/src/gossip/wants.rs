@@ -24,6 +24,10 @@ pub(super) enum Source {
     Again,
     /// It was on a page of a pool sync.
     Sync,
+    /// It came in a batch from our upstream.
+    Feed,
+    /// It was named in an audit, and our upstream should have brought it.
+    Audit,
 }
 
 impl Want {

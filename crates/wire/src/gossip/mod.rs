@@ -1,5 +1,6 @@
 //! Gossip's messages and their bytes.
 
+pub mod feed;
 mod id;
 mod sketch;
 
@@ -7,6 +8,7 @@ use ferro_chain::{OutPoint, Tx};
 use ferro_pool::MAX_VACANCIES;
 use smallvec::SmallVec;
 
+use self::feed::FeedMessage;
 pub use self::id::{Magnitude, Salt, ShortId, sat_per_kvb};
 pub use self::sketch::{MAX_CELLS, Sketch};
 use crate::{Reader, WireError, Writer};
@@ -110,6 +112,8 @@ pub enum GossipMessage {
         /// As in an announcement.
         offers: Vec<Offer>,
     },
+    /// One of the feed's.
+    Feed(FeedMessage),
 }
 
 /// A transaction that the sender holds.
@@ -183,12 +187,13 @@ impl GossipMessage {
                 Ok(OutPoint { txid: reader.txid()?, vout: reader.u32()? })
             })?),
             16 => Self::Invite(Magnitude(reader.u8()?)),
-            kind => return Err(WireError::UnknownKind(kind)),
+            kind => Self::Feed(FeedMessage::read(kind, reader)?),
         })
     }
 
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
+            Self::Feed(message) => message.write(writer),
             Self::Open(salt) => writer.u8(0).u64(salt.0),
             Self::Floor { sat_per_kvb } => writer.u8(1).varint(*sat_per_kvb),
             Self::Announce { again, offers } => writer.u8(2).flag(*again).list(offers, write_offer),

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::{MemoryView, StandInVerifier, Tx};
+use ferro_chain::{BuilderKey, ChainParams, MemoryView, StandInVerifier, Tx};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Limits, Options, Pool};
 use ferro_wire::gossip::{GossipMessage, ShortId};
+use ferro_wire::peers::Features;
 use ferro_wire::{Clock, LinkId, Message, Moment, NodeId, Purpose};
 
 use crate::forks::Forks;
-use crate::gossip::{Context, Gossip, Settings};
+use crate::gossip::{Context, Gossip, Roots, Settings};
 use crate::intake::{self, Intake, Origin, SignatureJob};
 use crate::{CloseReason, Direction, LinkAction, Outbox, Peer};
 
@@ -40,6 +41,10 @@ pub(super) struct Mesh {
     pub(super) delay: Duration,
     /// Without these, every member hurries.
     pub(super) has_receipts: bool,
+    /// What each end of a new link names.
+    pub(super) features: Features,
+    params: ChainParams,
+    pub(super) keys: Vec<BuilderKey>,
     now: Moment,
     in_flight: BTreeMap<(Moment, u64), (usize, usize, GossipMessage)>,
     pub(super) sent: u64,
@@ -72,11 +77,16 @@ impl Mesh {
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
+        let listed = (0..builders).map(|at| BuilderKey::public_key(&[at; 32]));
+        let params = ChainParams { builders: listed.collect(), ..ChainParams::default() };
         Self {
             members: (0..count).map(member).collect(),
             builders: builders.into(),
             delay: Duration::from_millis(30),
             has_receipts: false,
+            features: Features::NONE,
+            keys: (0..builders).filter_map(|at| BuilderKey::new(&[at; 32], &params)).collect(),
+            params,
             now: Moment::START,
             in_flight: BTreeMap::new(),
             sent: 0,
@@ -118,6 +128,7 @@ impl Mesh {
             if us < self.members.len() {
                 self.members[us].intake.handle_peer_up(&peer, self.now);
                 self.drive(us, |gossip, cx| gossip.handle_peer_up(&peer, cx));
+                self.members[us].gossip.handle_features(peer.link, self.features, false);
             }
         }
     }
@@ -227,7 +238,9 @@ impl Mesh {
                         member.intake.handle_verified(job.run(), &mut member.pool);
                     }
                 }
-                if member.intake.poll_timeout() <= self.now {
+                if member.gossip.poll_feed() <= self.now {
+                    self.drive(index, Gossip::take_feed);
+                } else if member.intake.poll_timeout() <= self.now {
                     self.drive(index, |_, _| {});
                 }
             }
@@ -240,7 +253,9 @@ impl Mesh {
         let Member { pool, gossip, intake, forks, view, outbox, jobs, is_connecting, .. } =
             &mut self.members[index];
         let (is_connecting, is_unanswered) = (*is_connecting, !self.has_receipts);
-        let clock = Clock { now: self.now, unix_ms: 0 };
+        let clock = Clock { now: self.now, unix_ms: self.now.as_micros() / 1_000 };
+        let key = self.keys.get(index);
+        let roots = Roots { params: &self.params, key, has_courier: self.has_receipts };
         call(
             gossip,
             &mut Context {
@@ -252,6 +267,7 @@ impl Mesh {
                 is_ready: true,
                 is_unanswered,
                 is_connecting,
+                roots,
                 outbox,
             },
         );
@@ -271,6 +287,7 @@ impl Mesh {
             is_ready: true,
             is_unanswered,
             is_connecting,
+            roots,
             outbox,
         };
         gossip.handle_verdicts(verdicts, &mut cx);

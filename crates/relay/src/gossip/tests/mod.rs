@@ -2,6 +2,7 @@
 
 mod censorship;
 mod eager;
+mod feeding;
 mod floors;
 mod forks;
 mod honest;

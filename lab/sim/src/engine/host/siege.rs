@@ -3,6 +3,7 @@
 use ferro_attack::looks_like_a_rescue;
 use ferro_wire::carry::{Body, CarryMessage};
 use ferro_wire::gossip::GossipMessage;
+use ferro_wire::gossip::feed::FeedMessage;
 use ferro_wire::peers::PeerMessage;
 use ferro_wire::{LinkId, Message, Purpose, WireError};
 
@@ -81,6 +82,14 @@ impl Host {
         let Some(siege) = &self.siege else { return false };
         let Some(wire) = self.links.wires.get(&link) else { return false };
         let Some(remote) = wire.remote.map(|end| end.host as usize) else { return false };
+        // A hostile upstream is worst if its stamps go on coming.
+        let empty_batch_if = |is_hostile: bool, message: &mut Message| {
+            if let Message::Gossip(GossipMessage::Feed(FeedMessage::Batch { packages, .. })) =
+                message
+            {
+                packages.retain(|_| !is_hostile);
+            }
+        };
         let is_package =
             matches!(message, Message::Gossip(GossipMessage::Deliver(_) | GossipMessage::Push(_)))
                 || wire.is_gossip && matches!(message, Message::Carry(_));
@@ -92,6 +101,7 @@ impl Host {
                 if *is_selective {
                     return is_hostile && strip_rescues(message);
                 }
+                empty_batch_if(is_hostile, message);
                 is_hostile
                     && (is_package
                         || matches!(
@@ -100,6 +110,7 @@ impl Host {
                         ))
             }
             Siege::Swallowing => {
+                empty_batch_if(way == Way::Out, message);
                 // Builders pass requests on by their couriers' links too.
                 let is_swallowed = match message {
                     Message::Carry(carried) => matches!(carried, CarryMessage::Request(_)),
@@ -111,6 +122,7 @@ impl Host {
                 remote < *builders && matches!(message, Message::Gossip(_) | Message::Carry(_))
             }
             Siege::Marooned { builders, companions } => {
+                empty_batch_if(way == Way::Out && !companions.contains(&remote), message);
                 is_package && way == Way::Out && !companions.contains(&remote)
                     || remote < *builders && matches!(message, Message::Gossip(_))
             }
@@ -141,6 +153,10 @@ fn strip_rescues(message: &mut Message) -> bool {
         Message::Gossip(GossipMessage::Push(packages)) => {
             packages.retain(|package| !looks_like_a_rescue(package));
             packages.is_empty()
+        }
+        Message::Gossip(GossipMessage::Feed(FeedMessage::Batch { packages, .. })) => {
+            packages.retain(|package| !looks_like_a_rescue(package));
+            false
         }
         Message::Carry(CarryMessage::Request(request)) => {
             matches!(&request.body, Body::Parcel(_, txs) if looks_like_a_rescue(txs))

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferro_node::Input;
 use ferro_relay::LinkAction;
 use ferro_wire::gossip::GossipMessage;
+use ferro_wire::gossip::feed::FeedMessage;
 use ferro_wire::{Contact, Lane, LinkId, MAX_MESSAGE_BYTES, Message, Moment, WireError};
 
 use super::siege::Way;
@@ -264,8 +265,11 @@ impl Host {
 
     /// Counts the transactions in a message that the run is looking out for.
     fn probe(&mut self, message: &Message, world: &Surroundings<'_>) {
-        let Message::Gossip(GossipMessage::Deliver(packages) | GossipMessage::Push(packages)) =
-            message
+        let Message::Gossip(
+            GossipMessage::Deliver(packages)
+            | GossipMessage::Push(packages)
+            | GossipMessage::Feed(FeedMessage::Batch { packages, .. }),
+        ) = message
         else {
             return;
         };

@@ -1,0 +1,151 @@
+//! Audits: a node names what its feed brought some seconds ago, to those who could have followed it.
+//!
+//! The receiver looks the names up, keeps no state, and fetches what it lacks. So one honest outbound peer brings
+//! whatever an upstream leaves out. Heights are not compared, so a block holds up no audit.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ferro_chain::Tx;
+use ferro_pool::TxKey;
+use ferro_wire::gossip::feed::FeedMessage;
+use ferro_wire::gossip::{MAX_ITEMS, MAX_PAGE_OFFERS, Magnitude, Offer};
+use ferro_wire::{Fingerprint, LinkId, Moment};
+
+use crate::Direction;
+use crate::gossip::neighbour::Neighbour;
+use crate::gossip::packing::Listing;
+use crate::gossip::wants::Source;
+use crate::gossip::{Context, Gossip};
+
+/// By this age, every sound feed has brought a transaction.
+pub(in crate::gossip) const RIPE: Duration = Duration::from_secs(3);
+const AUDIT_EVERY: Duration = Duration::from_secs(3);
+/// The names that the log holds, and that one link can have waiting. Under a flood, any more are left to a pool sync.
+const MAX_NAMES: usize = 1 << 17;
+
+#[derive(Default)]
+pub(super) struct Audits {
+    /// What has been passed on and not yet named, oldest first.
+    log: VecDeque<Named>,
+    due: Moment,
+    /// What the neighbours have named, and is yet to be looked up.
+    queued: BTreeMap<LinkId, VecDeque<Offer>>,
+    last_served: Option<LinkId>,
+}
+
+#[derive(Clone, Copy)]
+struct Named {
+    key: TxKey,
+    fingerprint: Fingerprint,
+    feerate: Magnitude,
+    size: Magnitude,
+    at: Moment,
+}
+
+impl Audits {
+    pub(super) fn log(&mut self, key: TxKey, tx: &Tx, listing: Listing, at: Moment) {
+        let (feerate, size) = (Magnitude::of(listing.sat_per_kvb), Magnitude::of(listing.bytes));
+        if self.log.len() < MAX_NAMES {
+            self.log.push_back(Named { key, fingerprint: Fingerprint::of(tx), feerate, size, at });
+        }
+    }
+
+    /// Says whether there was room.
+    pub(super) fn queue(&mut self, link: LinkId, offers: Vec<Offer>) -> bool {
+        let queued = self.queued.entry(link).or_default();
+        let has_room = queued.len() < MAX_NAMES;
+        queued.extend(offers.into_iter().filter(|_| has_room));
+        has_room
+    }
+
+    pub(super) fn has_queued(&self) -> bool {
+        !self.queued.is_empty()
+    }
+
+    pub(super) fn remove_peer(&mut self, link: LinkId) {
+        self.queued.remove(&link);
+    }
+
+    /// One slice of names. The links take turns.
+    fn take(&mut self) -> Option<(LinkId, Vec<Offer>)> {
+        let next = self.queued.keys().find(|link| Some(**link) > self.last_served);
+        let link = *next.or(self.queued.keys().next())?;
+        self.last_served = Some(link);
+        let queued = self.queued.get_mut(&link)?;
+        let offers = Vec::from_iter(queued.drain(..queued.len().min(MAX_ITEMS)));
+        if queued.is_empty() {
+            self.queued.remove(&link);
+        }
+        Some((link, offers))
+    }
+}
+
+impl Gossip {
+    /// Sends the audits that are due, and returns when the next is.
+    pub(super) fn send_audits(&mut self, cx: &mut Context<'_>) -> Moment {
+        let (feed, now) = (&mut self.feed, cx.clock.now);
+        let is_pooled = |named: &Named| cx.pool.tx(named.key).is_some();
+        let mut ripe = Vec::new();
+        if now >= feed.audits.due {
+            feed.audits.due = now + AUDIT_EVERY;
+            let count = feed.audits.log.partition_point(|named| now - named.at >= RIPE);
+            ripe.extend(feed.audits.log.drain(..count).filter(is_pooled));
+        }
+        for (link, member) in &mut feed.members {
+            let Some(neighbour) = self.common.neighbours.get_mut(link) else { continue };
+            if !feed.is_builder && neighbour.peer.direction == Direction::Outbound {
+                continue;
+            }
+            let mut messages = Vec::new();
+            if member.is_owed_names || member.standing.fed_from != Magnitude::MAX {
+                messages = audit(&ripe, neighbour);
+            }
+            if member.is_owed_names && now >= member.named_at + AUDIT_EVERY {
+                (member.is_owed_names, member.named_at) = (false, now);
+                let unripe = Vec::from_iter(feed.audits.log.iter().copied().filter(is_pooled));
+                messages.extend(audit(&unripe, neighbour));
+            }
+            messages.into_iter().for_each(|message| cx.outbox.send(*link, message));
+        }
+        if feed.audits.log.is_empty() { Moment::NEVER } else { feed.audits.due }
+    }
+
+    /// Looks up a slice of the names that have come, and asks for those that we lack.
+    pub(super) fn look_up_audit(&mut self, cx: &mut Context<'_>) {
+        let Some((link, offers)) = self.feed.audits.take() else { return };
+        let (salt, sketcher) = (self.common.neighbours[&link].salt(), &self.common.sketcher);
+        let prefixes = Vec::from_iter(offers.iter().map(|offer| offer.id.prefix));
+        let lacking = cx.pool.unknown_prefixes(&prefixes, |at, index| {
+            let fingerprint = Fingerprint { prefix: prefixes[at], digest: sketcher.digest(index) };
+            salt.shorten(fingerprint) == offers[at].id
+        });
+        let held = offers.len() - lacking.len();
+        self.downloads.fetcher(link, &mut self.common, cx).note_sound_names(held);
+        let least = self.feed.following.answers_above(cx.clock.now);
+        let (owed, excused): (Vec<_>, Vec<_>) =
+            lacking.into_iter().map(|at| offers[at]).partition(|offer| offer.feerate > least);
+        for (offers, source) in [(owed, Source::Audit), (excused, Source::Sync)] {
+            if !offers.is_empty() {
+                self.take_offers(link, &offers, source, cx);
+                self.ticker.wake(cx.clock.now);
+            }
+        }
+    }
+}
+
+/// The messages that name those of these which meet a neighbour's floor. It may then fetch them for free.
+fn audit(log: &[Named], to: &mut Neighbour) -> Vec<FeedMessage> {
+    let floor = Magnitude::of(to.floor_sat_per_kvb);
+    let mut message = |part: &[Named]| {
+        let mut offers = Vec::with_capacity(part.len());
+        for &Named { fingerprint, feerate, size, .. } in
+            part.iter().filter(|it| it.feerate >= floor)
+        {
+            to.credit_bytes += size.value();
+            offers.push(Offer { id: to.our_salt.shorten(fingerprint), feerate, size });
+        }
+        (!offers.is_empty()).then_some(FeedMessage::Audit(offers))
+    };
+    log.chunks(MAX_PAGE_OFFERS.into()).filter_map(&mut message).collect()
+}

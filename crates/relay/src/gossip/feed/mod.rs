@@ -1,0 +1,274 @@
+//! The feed: a relay follows one peer's batches, and its other peers only audit that. `journal/feed.md` has the reasons.
+//!
+//! | Part | What it does |
+//! |---|---|
+//! | `upstream` | Chooses whom to follow, and leaves one that stalls, withholds or sends junk. |
+//! | `followers` | Gives out this node's slots, and sends them batches. |
+//! | `passing` | Makes a builder's batches, and admits and passes on a relay's. |
+//! | `audits` | Names what has been passed on, some seconds later, and looks up what others name. |
+//! | `outside` | Decides when what came another way is offered to those who have a feed. |
+//!
+//! The feed only ever takes the place of offers. A node tells its neighbours from which feerate on it needs none,
+//! and takes that back whenever it has a doubt.
+
+mod audits;
+mod followers;
+mod outside;
+mod passing;
+mod upstream;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ferro_chain::{BuilderKey, ChainParams};
+use ferro_pool::Pool;
+use ferro_wire::gossip::feed::{FeedMessage, Standing};
+use ferro_wire::gossip::{Magnitude, bytes_of};
+use ferro_wire::peers::Features;
+use ferro_wire::{LinkId, Moment};
+
+use self::audits::Audits;
+pub(super) use self::audits::RIPE;
+use self::followers::Followers;
+use self::outside::Outside;
+use self::passing::Sealing;
+use self::upstream::{Following, Parting};
+use super::{Context, Gossip, MESSAGE_COST_BYTES};
+use crate::{Budget, Direction};
+
+/// What a node needs to take part in feeds.
+#[derive(Clone, Copy)]
+pub struct Roots<'a> {
+    /// The builders, whose stamps show that a feed is alive.
+    pub params: &'a ChainParams,
+    /// This node's key, if it is one.
+    pub key: Option<&'a BuilderKey>,
+    /// Whether its courier has a link. Without one, rescues may depend on gossip, so it takes no feed.
+    pub has_courier: bool,
+}
+
+/// A node's place in the feed, for its operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FeedStatus {
+    /// The link that it follows, once that has shown a stamp.
+    pub upstream: Option<LinkId>,
+    /// Whether it has told its neighbours that it needs no offers.
+    pub is_fed: bool,
+    /// How many follow it.
+    pub followers: usize,
+}
+
+pub(super) struct Feed {
+    is_on: bool,
+    is_builder: bool,
+    /// The neighbours that have the feature.
+    members: BTreeMap<LinkId, Member>,
+    following: Following,
+    followers: Followers,
+    sealing: Sealing,
+    audits: Audits,
+    outside: Outside,
+    /// What we last told the neighbours that our feed brings.
+    fed_from: Magnitude,
+}
+
+/// A neighbour that has the feature.
+struct Member {
+    /// What it has said, and what we have told it.
+    standing: Standing,
+    told: Standing,
+    /// Whether we dialled it, or the operator added it.
+    is_chosen: bool,
+    /// It is not followed until then, and each strike makes the next such time longer.
+    shunned_until: Moment,
+    strikes: u32,
+    /// It has begun to need offers again, and is owed the names of what it was not offered.
+    is_owed_names: bool,
+    named_at: Moment,
+}
+
+impl Feed {
+    pub(super) fn new(is_on: bool, is_builder: bool, name: u32, now: Moment) -> Self {
+        Self {
+            is_on,
+            is_builder,
+            members: BTreeMap::new(),
+            following: Following::new(name),
+            followers: Followers::new(is_builder, now),
+            sealing: Sealing::new(now),
+            audits: Audits::default(),
+            outside: Outside::default(),
+            fed_from: Magnitude::MAX,
+        }
+    }
+
+    pub(super) fn remove_peer(&mut self, link: LinkId) {
+        self.members.remove(&link);
+        self.following.remove_peer(link);
+        self.followers.remove(link);
+        self.audits.remove_peer(link);
+        self.outside.remove_peer(link);
+    }
+
+    /// Whether this is a relay that has a feed, or a neighbour with one.
+    pub(super) fn is_in_use(&self) -> bool {
+        !self.is_builder && (self.following.link().is_some() || self.has_fed_neighbours())
+    }
+
+    /// Whether the neighbours have been told that we need no offers.
+    pub(super) fn is_fed(&self) -> bool {
+        self.fed_from != Magnitude::MAX
+    }
+
+    /// Whether audits have lately shown more than one upstream to withhold.
+    pub(super) fn is_besieged(&self, now: Moment) -> bool {
+        now < self.following.besieged_until
+    }
+
+    /// What a message is charged, as something unasked.
+    pub(super) fn unasked_bytes(&self, link: LinkId, message: &FeedMessage) -> u64 {
+        match message {
+            FeedMessage::Batch { packages, .. } if self.following.link() != Some(link) => {
+                MESSAGE_COST_BYTES + packages.iter().map(|txs| bytes_of(txs)).sum::<u64>()
+            }
+            _ => MESSAGE_COST_BYTES,
+        }
+    }
+
+    fn has_fed_neighbours(&self) -> bool {
+        self.members.values().any(|member| member.standing.fed_from != Magnitude::MAX)
+    }
+}
+
+impl Gossip {
+    /// Takes what a neighbour has named in its greeting, and whether the operator has added it.
+    pub fn handle_features(&mut self, link: LinkId, features: Features, is_added: bool) {
+        let neighbour = self.common.neighbours.get(&link);
+        let Some(neighbour) = neighbour.filter(|_| features.contains(Features::FEED)) else {
+            return;
+        };
+        let member = Member {
+            standing: Standing::UNFED,
+            told: Standing::UNFED,
+            is_chosen: is_added || neighbour.peer.direction == Direction::Outbound,
+            shunned_until: Moment::START,
+            strikes: 0,
+            is_owed_names: false,
+            named_at: Moment::START,
+        };
+        self.feed.members.insert(link, member);
+    }
+
+    /// Where this node stands in the feed.
+    pub fn feed_status(&self) -> FeedStatus {
+        let Feed { following, followers, .. } = &self.feed;
+        let upstream = following.link().filter(|_| following.hops().is_some());
+        FeedStatus { upstream, is_fed: self.feed.is_fed(), followers: followers.count() }
+    }
+
+    /// One of this node's wallets has given it a new package. One that sends a herd needs its uplink for that.
+    pub fn note_own_package(&mut self, now: Moment) {
+        self.feed.followers.note_own_package(now);
+    }
+
+    pub(super) fn handle_feed_message(
+        &mut self,
+        link: LinkId,
+        message: FeedMessage,
+        cx: &mut Context<'_>,
+    ) -> Result<(), &'static str> {
+        let (feed, now) = (&mut self.feed, cx.clock.now);
+        let member = feed.members.get_mut(&link).ok_or("a feature that it has not named")?;
+        let is_upstream = feed.following.link() == Some(link);
+        match message {
+            FeedMessage::Standing(standing) => {
+                member.is_owed_names |= standing.fed_from > member.standing.fed_from;
+                member.standing = standing;
+                if let Some(neighbour) = self.common.neighbours.get_mut(&link) {
+                    neighbour.offered_below_sat_per_kvb = match standing.fed_from {
+                        _ if !feed.is_on => u64::MAX,
+                        Magnitude::MAX => u64::MAX,
+                        least => least.value(),
+                    };
+                }
+            }
+            FeedMessage::Follow(true) => {
+                let is_chosen = member.is_chosen;
+                let is_welcome = self.own_hops(cx).is_some();
+                self.feed.followers.add(link, (is_welcome, is_chosen), cx.outbox);
+            }
+            FeedMessage::Follow(false) => feed.followers.remove(link),
+            FeedMessage::Dismiss if is_upstream => self.leave_upstream(Parting::Blameless, cx),
+            FeedMessage::Batch { packages, stamp } if is_upstream => {
+                match feed.following.handle_batch(packages, stamp, cx)? {
+                    Some(parting) => self.leave_upstream(parting, cx),
+                    None => self.end_slice(link, cx),
+                }
+            }
+            // These were on their way when we left.
+            FeedMessage::Dismiss | FeedMessage::Batch { .. } => {}
+            FeedMessage::Audit(offers) => {
+                let is_heeded = !self.common.neighbours[&link].is_stranger();
+                if is_heeded && !(cx.is_ready && feed.audits.queue(link, offers)) {
+                    self.sync.note_missed(link, now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Does what is due, at a tick that may itself be late. Returns when it next wants one.
+    pub(super) fn tick_feed(&mut self, late_by: Duration, cx: &mut Context<'_>) -> Moment {
+        if !self.feed.is_on || self.feed.members.is_empty() && !self.feed.is_fed() {
+            self.feed.sealing.skip_to(self.announcer.listed());
+            return Moment::NEVER;
+        }
+        let may_follow = cx.is_ready && cx.roots.has_courier && !self.downloads.is_besieged;
+        let mut wakes_at = Moment::NEVER;
+        if self.feed.is_builder {
+            wakes_at = self.seal(cx);
+        } else if let Some(parting) = self.feed.following.review(may_follow, late_by, cx.clock.now)
+        {
+            self.leave_upstream(parting, cx);
+        } else if may_follow {
+            self.choose_upstream(cx);
+        }
+        self.flush_overdue(cx);
+        self.feed.followers.dismiss_if_busy(cx);
+        self.tell_standing(cx);
+        wakes_at.min(self.feed.following.poll_timeout()).min(self.send_audits(cx))
+    }
+
+    /// Our distance from our root, if we have a feed to give.
+    fn own_hops(&self, cx: &Context<'_>) -> Option<u8> {
+        let Feed { is_on, is_builder, following, followers, .. } = &self.feed;
+        let hops = if *is_builder { cx.roots.key.map(|_| 0) } else { following.hops_to_give() };
+        hops.filter(|_| *is_on && cx.is_ready && !followers.is_busy(cx.clock.now))
+    }
+
+    fn tell_standing(&mut self, cx: &mut Context<'_>) {
+        let hops = self.own_hops(cx);
+        let Feed { members, following, followers, fed_from, is_builder, .. } = &mut self.feed;
+        *fed_from = following.fed_from(floor_of(cx.pool), cx.clock.now);
+        for (link, member) in members {
+            // Nobody follows a stranger.
+            let may_follow_us =
+                *is_builder || self.common.neighbours[link].peer.direction == Direction::Inbound;
+            let hops = hops.filter(|_| may_follow_us && followers.has_room_for(member.is_chosen));
+            let standing = Standing { fed_from: *fed_from, hops };
+            if std::mem::replace(&mut member.told, standing) != standing {
+                cx.outbox.send(*link, FeedMessage::Standing(standing));
+            }
+        }
+    }
+}
+
+/// The least that a pool takes, and so the least that it can pass on.
+fn floor_of(pool: &Pool) -> Magnitude {
+    Magnitude::of_feerate(pool.price_when_full().unwrap_or(pool.floor()))
+}
+
+/// A full budget of this rate and burst.
+fn budget((per_second, burst): (u64, u64), now: Moment) -> Budget {
+    Budget::new(per_second, burst, now)
+}

@@ -1,0 +1,320 @@
+//! Whom a relay follows, and for how long.
+//!
+//! What a peer says of its distance only decides who is asked first. It keeps its follower only while fresh stamps of a
+//! builder come, audits find little that it has left out, and the pool takes nearly all that it sends.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ferro_wire::gossip::feed::{FeedMessage, MAX_PATH, Stamp};
+use ferro_wire::gossip::{Magnitude, Package, bytes_of};
+use ferro_wire::{LinkId, Moment};
+
+use super::budget;
+use crate::Budget;
+use crate::gossip::{Context, Gossip, UNASKED};
+
+/// A stamp counts for this long.
+const FRESH_FOR: Duration = Duration::from_secs(2);
+/// Offers go on for this long after the first stamp, until the neighbours have told of all that came before it.
+const OVERLAP: Duration = Duration::from_millis(1_500);
+/// After a tick that is this late, the node has this long to read the stamps that have waited for it.
+const STALL: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
+/// By how much a root's clock may fall behind ours with each stamp.
+const DRIFT: Duration = Duration::from_millis(2);
+/// What may wait to be judged: two seconds of the worst burst. Past that, offers bring the best first.
+const QUEUED_BYTES: u64 = 8 << 20;
+/// What a stamp counts as among wasted bytes, so that an upstream cannot have thousands verified.
+const STAMP_BYTES: u64 = 4 << 10;
+/// Audits still name what came before an upstream's time, or before a floor fell, for this long.
+const AUDITS_TRAIL: Duration = Duration::from_secs(8);
+/// An upstream fails once audits have found this many that it left out, and one for every so many that it brought.
+/// Whatever it withholds below that still comes by the audits.
+const MISSES: (u64, u64) = (8, 64);
+/// Both counts halve this often.
+const HALF_LIFE: Duration = Duration::from_secs(4);
+/// After a failed audit or an overflow, the node takes only offers for this long.
+const REST: Duration = Duration::from_secs(5);
+/// A second failed audit within this time is a siege, which lasts for half as long.
+const SIEGE: Duration = Duration::from_secs(60);
+/// For how long a peer with no strike is not asked again. Each strike makes that four times longer, up to this many.
+const SHUNNING: (Duration, u32) = (Duration::from_millis(2_500), 4);
+
+/// Why a relay leaves its upstream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Parting {
+    /// It has no room, or we take no feed now.
+    Blameless,
+    /// It sends more than we can judge.
+    Overflow,
+    /// Its stamps are old, or have come through us.
+    Stale,
+    Withholding,
+    Junk,
+}
+
+pub(super) struct Following {
+    /// This node's name in paths.
+    name: u32,
+    pub(super) upstream: Option<Upstream>,
+    /// Nobody is followed until then.
+    rests_until: Moment,
+    /// Our former followers may still claim a feed until then, so only peers with at most these hops are asked.
+    descendants: (Moment, u8),
+    audit_failed_at: Option<Moment>,
+    pub(super) besieged_until: Moment,
+}
+
+pub(super) struct Upstream {
+    pub(super) link: LinkId,
+    since: Moment,
+    fresh_until: Moment,
+    /// When its first stamp came.
+    began_at: Moment,
+    /// Its last stamp, and when that would have come if it had been as quick as the quickest.
+    last: Option<(Box<Stamp>, Moment)>,
+    /// Whether our followers have yet to get that.
+    has_news: bool,
+    /// The highest floor lately, ours or the feed's, and until when that counts.
+    highest_floor: (Magnitude, Moment),
+    queue: VecDeque<Package>,
+    queued_bytes: u64,
+    waste: Budget,
+    /// The link's total of wasted bytes, as far as it has been charged.
+    charged_bytes: u64,
+    pub(super) brought: u64,
+    pub(super) missed: u64,
+    halves_at: Moment,
+}
+
+impl Following {
+    pub(super) fn new(name: u32) -> Self {
+        let (upstream, rests_until, descendants, audit_failed_at, besieged_until) =
+            Default::default();
+        Self { name, upstream, rests_until, descendants, audit_failed_at, besieged_until }
+    }
+
+    pub(super) fn link(&self) -> Option<LinkId> {
+        self.upstream.as_ref().map(|upstream| upstream.link)
+    }
+
+    pub(super) fn hops(&self) -> Option<u8> {
+        let (stamp, _) = self.upstream.as_ref()?.last.as_ref()?;
+        Some(stamp.path.len() as u8 + 1)
+    }
+
+    /// The same, if a path has room for this node.
+    pub(super) fn hops_to_give(&self) -> Option<u8> {
+        self.hops().filter(|hops| usize::from(*hops) <= MAX_PATH)
+    }
+
+    pub(super) fn remove_peer(&mut self, link: LinkId) {
+        self.upstream.take_if(|upstream| upstream.link == link);
+    }
+
+    /// The least feerate that the feed can be left to bring to a pool with this floor.
+    pub(super) fn fed_from(&mut self, floor: Magnitude, now: Moment) -> Magnitude {
+        let Some(Upstream { last: Some((stamp, _)), began_at, highest_floor, .. }) =
+            &mut self.upstream
+        else {
+            return Magnitude::MAX;
+        };
+        if stamp.floor.max(floor) >= highest_floor.0 || now >= highest_floor.1 {
+            *highest_floor = (stamp.floor.max(floor), now + AUDITS_TRAIL);
+        }
+        match stamp.floor {
+            _ if now < *began_at + OVERLAP => Magnitude::MAX,
+            higher if higher > floor => Magnitude(higher.0.saturating_add(1)),
+            _ => Magnitude(0),
+        }
+    }
+
+    /// The upstream should have brought whatever an audit now names above this feerate.
+    pub(super) fn answers_above(&self, now: Moment) -> Magnitude {
+        let upstream = self.upstream.as_ref().filter(|it| now - it.began_at >= AUDITS_TRAIL);
+        let above = |Magnitude(floor)| Magnitude(floor.max(1) - 1);
+        upstream.map_or(Magnitude::MAX, |upstream| above(upstream.highest_floor.0))
+    }
+
+    /// The stamp for our followers, once for each that has come.
+    pub(super) fn take_stamp(&mut self, floor: Magnitude) -> Option<Box<Stamp>> {
+        let upstream = self.upstream.as_mut()?;
+        let (stamp, _) =
+            upstream.last.as_ref().filter(|_| std::mem::take(&mut upstream.has_news))?;
+        let mut stamp = Some(stamp.clone()).filter(|stamp| stamp.path.len() < MAX_PATH)?;
+        stamp.path.push(self.name);
+        stamp.floor = stamp.floor.max(floor);
+        Some(stamp)
+    }
+
+    /// Queues the upstream's packages, and says whether that ends it.
+    pub(super) fn handle_batch(
+        &mut self,
+        packages: Vec<Package>,
+        stamp: Option<Box<Stamp>>,
+        cx: &Context<'_>,
+    ) -> Result<Option<Parting>, &'static str> {
+        let (Some(upstream), now) = (&mut self.upstream, cx.clock.now) else { return Ok(None) };
+        if packages.iter().any(Package::is_empty) {
+            return Err("an empty package in a batch");
+        }
+        if let Some(stamp) = stamp {
+            if !stamp.is_genuine(cx.roots.params) {
+                return Err("a forged stamp");
+            } else if stamp.path.contains(&self.name) {
+                return Ok(Some(Parting::Stale));
+            } else if !upstream.waste.try_spend(STAMP_BYTES, now) {
+                return Ok(Some(Parting::Junk));
+            }
+            upstream.hear(stamp, now);
+        }
+        upstream.queued_bytes += packages.iter().map(|txs| bytes_of(txs)).sum::<u64>();
+        upstream.queue.extend(packages);
+        Ok((upstream.queued_bytes > QUEUED_BYTES).then_some(Parting::Overflow))
+    }
+
+    /// Says whether the upstream is to be left.
+    pub(super) fn review(
+        &mut self,
+        may_follow: bool,
+        late_by: Duration,
+        now: Moment,
+    ) -> Option<Parting> {
+        let upstream = self.upstream.as_mut()?;
+        if late_by > STALL.0 {
+            upstream.fresh_until = upstream.fresh_until.max(now + STALL.1);
+        }
+        let has_failed = upstream.missed >= MISSES.0.max(upstream.brought / MISSES.1);
+        if now >= upstream.halves_at {
+            (upstream.brought, upstream.missed) = (upstream.brought / 2, upstream.missed / 2);
+            upstream.halves_at = now + HALF_LIFE;
+        }
+        match () {
+            () if has_failed => Some(Parting::Withholding),
+            () if now >= upstream.fresh_until => Some(Parting::Stale),
+            () => (!may_follow).then_some(Parting::Blameless),
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Moment {
+        self.upstream.as_ref().map_or(Moment::NEVER, |upstream| upstream.fresh_until)
+    }
+}
+
+impl Upstream {
+    pub(super) fn queued(&self) -> &VecDeque<Package> {
+        &self.queue
+    }
+
+    pub(super) fn pop(&mut self) -> Option<Package> {
+        self.queue.pop_front().inspect(|package| self.queued_bytes -= bytes_of(package))
+    }
+
+    pub(super) fn has_news(&self) -> bool {
+        self.has_news
+    }
+
+    /// Takes the link's total of wasted bytes, and says whether that is within its allowance.
+    pub(super) fn charge(&mut self, wasted_bytes: u64, now: Moment) -> bool {
+        let charged_bytes = std::mem::replace(&mut self.charged_bytes, wasted_bytes);
+        self.waste.try_spend(wasted_bytes - charged_bytes, now)
+    }
+
+    /// Stamps must keep pace with our own clock, so neither a recording nor a slow trickle stays fresh.
+    fn hear(&mut self, stamp: Box<Stamp>, now: Moment) {
+        let due_at = match &self.last {
+            Some((last, _)) if last.builder == stamp.builder && last.millis >= stamp.millis => {
+                return;
+            }
+            Some((last, at)) if last.builder == stamp.builder => {
+                let step = Duration::from_millis(stamp.millis - last.millis).min(now - *at);
+                now.min(*at + step + DRIFT)
+            }
+            _ => now,
+        };
+        self.began_at = self.began_at.min(now);
+        self.fresh_until = self.fresh_until.max(due_at + FRESH_FOR);
+        (self.last, self.has_news) = (Some((stamp, due_at)), true);
+    }
+}
+
+impl Gossip {
+    /// Asks the neighbour that is nearest to a root, if we follow none. Strangers are left out, or anyone could be it.
+    pub(super) fn choose_upstream(&mut self, cx: &mut Context<'_>) {
+        let (feed, now) = (&mut self.feed, cx.clock.now);
+        let Following { upstream, rests_until, descendants, .. } = &mut feed.following;
+        if upstream.is_some() || now < *rests_until {
+            return;
+        }
+        let most_hops = if now < descendants.0 { descendants.1 } else { u8::MAX };
+        let ranks = feed.members.iter().filter_map(|(&link, member)| {
+            let neighbour = &self.common.neighbours[&link];
+            let hops = member.standing.hops.filter(|hops| *hops <= most_hops)?;
+            let is_fit = !neighbour.is_stranger() && !feed.followers.contains(link);
+            let hops = if neighbour.peer.is_builder { 0 } else { hops.max(1) };
+            let round_trip = self.sync.round_trip(link).unwrap_or(Duration::MAX);
+            (is_fit && now >= member.shunned_until).then_some((
+                member.strikes,
+                hops,
+                round_trip,
+                link,
+            ))
+        });
+        let Some((.., link)) = ranks.min() else { return };
+        cx.outbox.send(link, FeedMessage::Follow(true));
+        *upstream = Some(Upstream {
+            link,
+            since: now,
+            fresh_until: now + FRESH_FOR,
+            began_at: Moment::NEVER,
+            last: None,
+            has_news: false,
+            highest_floor: Default::default(),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            // A block that overtakes the queue makes all of that a waste.
+            waste: budget((UNASKED.chosen.0, QUEUED_BYTES), now),
+            charged_bytes: self.common.neighbours[&link].stats.wasted_bytes,
+            brought: 0,
+            missed: 0,
+            halves_at: now + HALF_LIFE,
+        });
+    }
+
+    /// Returns to offers at once. Our own followers stay, since another upstream is usually found before they notice.
+    pub(super) fn leave_upstream(&mut self, parting: Parting, cx: &mut Context<'_>) {
+        let (following, now) = (&mut self.feed.following, cx.clock.now);
+        if let Some(hops) = following.hops().filter(|_| self.feed.followers.count() > 0) {
+            following.descendants = (now + FRESH_FOR, hops);
+        }
+        let Some(Upstream { link, since, queue, .. }) = following.upstream.take() else { return };
+        let (strikes, name) = match parting {
+            Parting::Blameless => (0, "blameless"),
+            Parting::Overflow => (0, "overflow"),
+            Parting::Stale => (1, "stale"),
+            Parting::Junk => (2, "junk"),
+            Parting::Withholding => (3, "withholding"),
+        };
+        if matches!(parting, Parting::Overflow | Parting::Withholding) {
+            following.rests_until = now + REST;
+        }
+        if parting == Parting::Withholding
+            && following.audit_failed_at.replace(now).is_some_and(|at| now - at < SIEGE)
+        {
+            following.besieged_until = now + SIEGE / 2;
+        }
+        if let Some(member) = self.feed.members.get_mut(&link) {
+            let former = if now - since < SIEGE { member.strikes } else { 0 };
+            member.strikes = (former + strikes).min(SHUNNING.1);
+            member.shunned_until = now + SHUNNING.0 * 4_u32.pow(member.strikes);
+        }
+        if !queue.is_empty() {
+            self.sync.note_missed(link, now);
+        }
+        tracing::debug!(link = link.0, why = name, "left the feed");
+        *self.common.stats.partings.entry(name).or_default() += 1;
+        cx.outbox.send(link, FeedMessage::Follow(false));
+        self.tell_standing(cx);
+        self.ticker.wake(now);
+    }
+}

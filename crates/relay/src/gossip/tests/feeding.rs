@@ -1,0 +1,292 @@
+//! The feed, with honest and hostile upstreams. Member 0 is the builder.
+
+use ferro_chain::Tx;
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_pool::Limits;
+use ferro_wire::LinkId;
+use ferro_wire::gossip::feed::{FeedMessage, Stamp, Standing};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Package, Salt};
+use ferro_wire::peers::Features;
+
+use super::mesh::Mesh;
+use super::{PROMISED_MS, child, payment};
+use crate::CloseReason;
+
+const PUPPET: usize = 100;
+/// Until feeds have replaced offers, a few hops deep.
+const SETTLING_MS: u64 = 4_000;
+
+fn mesh_of(count: u8, links: &[(usize, usize)]) -> Mesh {
+    let mut mesh = Mesh::with_builders(count, 1);
+    (mesh.features, mesh.has_receipts) = (Features::FEED, true);
+    links.iter().for_each(|(from, to)| mesh.link(*from, *to));
+    mesh
+}
+
+fn settled(count: u8, links: &[(usize, usize)]) -> Mesh {
+    let mut mesh = mesh_of(count, links);
+    mesh.run_ms(SETTLING_MS);
+    mesh
+}
+
+fn upstream(mesh: &Mesh, index: usize) -> Option<usize> {
+    mesh.members[index].gossip.feed_status().upstream.map(|link| link.0 as usize)
+}
+
+fn is_fed(mesh: &Mesh, index: usize) -> bool {
+    mesh.members[index].gossip.feed_status().is_fed
+}
+
+fn partings(mesh: &Mesh, index: usize, why: &str) -> u64 {
+    mesh.members[index].gossip.stats().partings.get(why).copied().unwrap_or(0)
+}
+
+fn say(mesh: &mut Mesh, from: usize, to: usize, message: FeedMessage) {
+    mesh.say(from, to, GossipMessage::Feed(message));
+}
+
+/// Member 2 dials a puppet that claims to be next to a builder, and then the honest member 1. Member 3 follows it.
+struct Hostile {
+    mesh: Mesh,
+    millis: u64,
+}
+
+impl Hostile {
+    fn new() -> Self {
+        let mut mesh = mesh_of(4, &[(1, 0), (2, PUPPET), (3, 2)]);
+        mesh.say(PUPPET, 2, GossipMessage::Open(Salt(1)));
+        let standing = Standing { fed_from: Magnitude(0), hops: Some(0) };
+        say(&mut mesh, PUPPET, 2, FeedMessage::Standing(standing));
+        mesh.run_ms(200);
+        mesh.link(2, 1);
+        let mut hostile = Self { mesh, millis: 0 };
+        (0..20).for_each(|_| hostile.beat(Vec::new(), |_| {}));
+        assert_eq!([2, 3].map(|at| upstream(&hostile.mesh, at)), [Some(PUPPET), Some(2)]);
+        assert!(is_fed(&hostile.mesh, 3));
+        hostile
+    }
+
+    /// Half a second, in which the puppet sends these with a true stamp, unless it is changed.
+    fn beat(&mut self, packages: Vec<Package>, change: impl FnOnce(&mut Stamp)) {
+        self.millis += 500;
+        let mut stamp = Stamp::new(&self.mesh.keys[0], self.millis, Magnitude(0));
+        change(&mut stamp);
+        say(&mut self.mesh, PUPPET, 2, FeedMessage::Batch { packages, stamp: Some(stamp.into()) });
+        self.mesh.run_ms(500);
+    }
+
+    /// How long a transaction that the builder takes now needs to reach member 3, while the puppet goes on so.
+    fn lag_ms(&mut self, tx: &Tx, mut beat: impl FnMut(&mut Self)) -> u64 {
+        self.mesh.submit(0, &[tx]);
+        let has_come = |_: &u64| {
+            beat(self);
+            self.mesh.holds(3, &[tx])
+        };
+        500 * (1..100).find(has_come).expect("it never came")
+    }
+}
+
+#[test]
+fn a_feed_brings_each_package_once_and_nothing_is_offered() {
+    for is_costly in [false, true] {
+        let mut mesh = mesh_of(4, &[(1, 0), (2, 1), (3, 2), (3, 1)]);
+        (0..4)
+            .filter(|_| is_costly)
+            .for_each(|at| mesh.make_signatures_costly(at, Limits::default()));
+        mesh.run_ms(SETTLING_MS);
+        let parent = payment(0, 0);
+        let (rescue, payments) =
+            (child(&parent, 0, 9_000), Vec::from_iter((1..200).map(|coin| payment(coin, 900))));
+        let options = ferro_pool::Options { skip_signatures: true, ..Default::default() };
+        let package = [parent.clone(), rescue.clone()];
+        mesh.drive(0, |_, cx| drop(cx.pool.submit(&package, cx.view, options).unwrap()));
+        payments.iter().for_each(|tx| mesh.submit_verified(0, tx));
+        mesh.run_ms(1_500);
+        for index in 1..4 {
+            let stats = mesh.members[index].gossip.stats();
+            assert!(mesh.holds(index, &Vec::from_iter(payments.iter().chain(&package))));
+            assert_eq!((stats.offers, stats.bodies), (0, 201), "{index}");
+        }
+        mesh.run_ms(PROMISED_MS);
+        assert!((1..4).all(|at| mesh.members[at].gossip.stats().partings.is_empty()));
+        assert_eq!(mesh.members[3].gossip.usefulness(LinkId(2)), 200, "an auditor is of use");
+    }
+}
+
+#[test]
+fn a_node_without_the_feature_gets_offers_and_none_of_its_messages() {
+    let mut mesh = mesh_of(4, &[(1, 0), (2, 1)]);
+    mesh.features = Features(0x80);
+    mesh.link(3, 2);
+    mesh.link(PUPPET, 2);
+    mesh.run_ms(SETTLING_MS);
+    assert_eq!([2, 3].map(|index| is_fed(&mesh, index)), [true, false]);
+    let (down, up) = (payment(0, 900), payment(1, 900));
+    mesh.submit(0, &[&down]);
+    mesh.submit(3, &[&up]);
+    mesh.run_ms(1_500);
+    assert!((0..4).all(|index| mesh.holds(index, &[&down, &up])));
+    mesh.run_ms(PROMISED_MS);
+    assert!(!mesh.to_puppets.iter().any(|(_, said)| matches!(said, GossipMessage::Feed(_))));
+    assert_eq!(mesh.closed, []);
+}
+
+#[test]
+fn what_no_feed_has_is_offered_at_once_and_a_flood_of_it_soon_after() {
+    let mut mesh = settled(5, &[(1, 0), (2, 1), (3, 2), (4, 3)]);
+    let flood = Vec::from_iter((1..2_000).map(|coin| payment(coin, 900)));
+    mesh.submit(4, &[&payment(0, 900)]);
+    mesh.run_ms(1_000);
+    assert!(mesh.holds(0, &[&payment(0, 900)]));
+    flood.iter().for_each(|tx| mesh.submit(4, &[tx]));
+    mesh.run_ms(1_500);
+    assert!(mesh.members[0].pool.totals().txs < 700);
+    mesh.run_ms(5_000);
+    assert!(mesh.holds(0, &Vec::from_iter(&flood)));
+}
+
+#[test]
+fn an_upstream_cannot_stop_a_package_by_sending_it_first() {
+    let (mut hostile, rescue) = (Hostile::new(), payment(0, 900));
+    hostile.mesh.submit(3, &[&rescue]);
+    hostile.beat(vec![vec![rescue.clone()].into()], |_| {});
+    hostile.beat(Vec::new(), |_| {});
+    assert!(hostile.mesh.holds(0, &[&rescue]));
+}
+
+#[test]
+fn audits_bring_what_an_upstream_withholds_and_then_replace_it() {
+    let mut hostile = Hostile::new();
+    hostile.mesh.connect_block(1);
+    assert!(hostile.lag_ms(&payment(0, 900), |it| it.beat(Vec::new(), |_| {})) < PROMISED_MS);
+    assert_eq!(upstream(&hostile.mesh, 2), Some(PUPPET), "one miss proves nothing");
+    for round in 1..30 {
+        (0..20).for_each(|at| hostile.mesh.submit(0, &[&payment(20 * round + at, 900)]));
+        hostile.beat(Vec::new(), |_| {});
+    }
+    assert_eq!(
+        (partings(&hostile.mesh, 2, "withholding"), upstream(&hostile.mesh, 2)),
+        (1, Some(1))
+    );
+}
+
+#[test]
+fn an_upstream_whose_stamps_stop_lag_or_loop_is_left_within_seconds() {
+    let ways: [fn(&mut Hostile); 4] = [
+        |it| it.mesh.run_ms(500),
+        |it| {
+            it.millis -= 500;
+            it.beat(Vec::new(), |_| {});
+        },
+        |it| {
+            it.millis -= 450;
+            it.beat(Vec::new(), |_| {});
+        },
+        |it| {
+            let name = xxhash_rust::xxh3::xxh3_64(&[2; 32]) as u32;
+            it.beat(Vec::new(), |stamp| stamp.path.push(name));
+        },
+    ];
+    for way in ways {
+        let mut hostile = Hostile::new();
+        assert!(hostile.lag_ms(&payment(0, 900), way) <= 3_000);
+        (0..4).for_each(|_| way(&mut hostile));
+        assert_eq!((partings(&hostile.mesh, 2, "stale"), upstream(&hostile.mesh, 2)), (1, Some(1)));
+    }
+}
+
+#[test]
+fn a_forged_stamp_ends_the_link() {
+    let mut hostile = Hostile::new();
+    hostile.beat(Vec::new(), |stamp| stamp.millis += 1);
+    assert_eq!(hostile.mesh.closed, [(2, PUPPET, CloseReason::Misbehaved("a forged stamp"))]);
+}
+
+#[test]
+fn what_is_under_the_feeds_floor_is_offered() {
+    let mut hostile = Hostile::new();
+    let full = |it: &mut Hostile| it.beat(Vec::new(), |stamp| stamp.floor = Magnitude::of(50_000));
+    (0..8).for_each(|_| full(&mut hostile));
+    assert!(hostile.lag_ms(&payment(0, 900), full) <= 1_000);
+    assert_eq!(upstream(&hostile.mesh, 2), Some(PUPPET));
+}
+
+#[test]
+fn junk_and_repeats_go_no_further_and_end_their_upstream() {
+    let heavy = |fee_sat| TxBuilder::new([Utxo::genesis(0)]).pad(90_000).fee_sat(fee_sat).build();
+    for step_sat in [0, 1] {
+        let mut hostile = Hostile::new();
+        hostile.lag_ms(&payment(1, 900), |it| it.beat(Vec::new(), |_| {}));
+        for round in 0..50 {
+            let packages =
+                (0..4).map(|at| vec![heavy(200_000 + step_sat * (4 * round + at))].into());
+            hostile.beat(packages.collect(), |_| {});
+            let again = (0..4).map(|_| vec![heavy(200_000)].into()).collect();
+            say(&mut hostile.mesh, PUPPET, 2, FeedMessage::Batch { packages: again, stamp: None });
+        }
+        assert_eq!(partings(&hostile.mesh, 2, "junk"), 1);
+        assert_eq!(hostile.mesh.members[3].gossip.stats().bodies, 2);
+    }
+}
+
+#[test]
+fn a_restored_package_is_fed_again() {
+    let mut mesh = settled(3, &[(1, 0), (2, 1)]);
+    let rescue = payment(0, 2_000);
+    let rival = TxBuilder::new([Utxo::genesis(0), Utxo::genesis(1)]).fee_sat(5_000).build();
+    for tx in [&rescue, &rival, &payment(1, 20_000)] {
+        mesh.submit(0, &[tx]);
+    }
+    mesh.run_ms(1_000);
+    assert!(mesh.holds(0, &[&rescue]) && mesh.holds(2, &[&rescue]));
+}
+
+#[test]
+fn strangers_keep_a_roots_slots_only_until_a_chosen_peer_asks() {
+    let mut mesh = mesh_of(3, &[]);
+    for puppet in PUPPET..PUPPET + 6 {
+        mesh.link(puppet, 0);
+        mesh.say(puppet, 0, GossipMessage::Open(Salt(1)));
+        say(&mut mesh, puppet, 0, FeedMessage::Follow(true));
+    }
+    mesh.link(0, 1);
+    mesh.link(2, 0);
+    mesh.run_ms(SETTLING_MS);
+    assert_eq!([1, 2].map(|index| upstream(&mesh, index)), [Some(0), None]);
+    assert_eq!(mesh.members[0].gossip.feed_status().followers, 4);
+    mesh.submit(0, &[&payment(0, 900)]);
+    mesh.run_ms(500);
+    assert!([1, 2].iter().all(|index| mesh.holds(*index, &[&payment(0, 900)])));
+}
+
+#[test]
+fn a_source_says_nothing_of_its_payment_until_the_feed_brings_it_or_fails_to() {
+    for is_delivered in [true, false] {
+        let (mut mesh, tx) = (settled(3, &[(1, 0), (2, 1), (PUPPET, 1)]), payment(0, 900));
+        mesh.say(PUPPET, 1, GossipMessage::Open(Salt(1)));
+        mesh.submit(1, &[&tx]);
+        mesh.drive(1, |gossip, cx| gossip.hide(&tx, cx.pool, cx.clock.now, cx.clock.now));
+        mesh.run_ms(3_500);
+        let has_spoken = |mesh: &Mesh| {
+            mesh.to_puppets.iter().any(|(_, said)| matches!(said, GossipMessage::Announce { .. }))
+        };
+        assert!(!has_spoken(&mesh) && !mesh.holds(2, &[&tx]));
+        if is_delivered {
+            mesh.submit(0, &[&tx]);
+        }
+        mesh.run_ms(if is_delivered { 500 } else { 1_500 });
+        assert!(has_spoken(&mesh) && mesh.holds(2, &[&tx]));
+        assert_eq!(mesh.members[2].gossip.stats().offers, u64::from(!is_delivered));
+    }
+}
+
+#[test]
+fn a_node_that_sends_a_herd_or_loses_its_courier_feeds_nobody() {
+    let mut mesh = settled(3, &[(1, 0), (2, 1)]);
+    mesh.drive(1, |gossip, cx| (0..5_000).for_each(|_| gossip.note_own_package(cx.clock.now)));
+    mesh.run_ms(1_000);
+    assert_eq!([1, 2].map(|index| is_fed(&mesh, index)), [true, false]);
+    mesh.has_receipts = false;
+    mesh.run_ms(1_000);
+    assert!(!is_fed(&mesh, 1));
+}
