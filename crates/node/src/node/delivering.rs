@@ -58,7 +58,7 @@ impl Node {
                 let hidden_until = self
                     .drive_delivery(|delivery, cx| delivery.keep_payment(id, contents, is_new, cx));
                 if let Some((payment, until)) = payment.zip(hidden_until) {
-                    self.gossip.hide(&payment, &self.pool, until, now);
+                    self.gossip.hide((&payment, id), &self.pool, until, now);
                 }
             }
             Effect::Resend { id, contents, is_package } => {

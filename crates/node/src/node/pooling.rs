@@ -46,7 +46,9 @@ impl Node {
     pub(super) fn drive_gossip(&mut self, input: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
         let trails_for = self.readiness.trails_for(&self.situation());
         let has_courier = self.courier().hears_a_builder();
+        let (builders, now) = (self.chain.params().builders.len(), self.clock.now);
         let mut context = Context {
+            is_delivered: &|id| 2 * self.delivery.receipts(id, now).holding > builders,
             clock: self.clock,
             is_ready: self.is_relaying(),
             is_connecting: !trails_for.is_zero() && trails_for < BLOCK_FIRST,

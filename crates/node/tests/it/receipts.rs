@@ -129,8 +129,7 @@ fn a_payment_goes_through_one_carrier_and_one_builder_and_its_node_does_not_anno
     };
     (star.builders..star.wallet).for_each(|carrier| star.rig.hosts[carrier].is_paused = true);
     send_raw(&mut star.rig, star.wallet, &tx);
-    // It had a feed, and gives that 4.5 s to bring the payment.
-    assert_eq!([offers(&mut star, 4_400), offers(&mut star, 700)], [0, 1]);
+    assert_eq!([offers(&mut star, 1_400), offers(&mut star, 700)], [0, 1]);
 }
 
 #[test]

@@ -15,7 +15,7 @@ use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Offer, bytes_of, sat_per_kvb}
 use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 
 use super::context::{Common, Context};
-use super::inventory::Inventory;
+use super::inventory::{Hidden, Inventory};
 use super::marks::Way;
 use super::packing::{self, LIGHT_BYTES, Listing};
 use super::recent::Recent;
@@ -30,6 +30,9 @@ const LEAST_TURNS: usize = 2;
 const SAVED_ROUNDS: usize = 4;
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
+/// How much longer a source waits for its feed to bring a payment that most builders hold. Offers are so rare beside
+/// a feed that the first names the source.
+const FEED_WAIT: Duration = Duration::from_secs(3);
 /// What is offered of light and of heavy packages, each second and at once. This bounds free relay. The first is as
 /// fast as a core can admit payments. The second is twice what ample blocks could confirm if they held only witnesses.
 const OFFERED_BYTES: [(u64, u64); 2] = [(40 << 20, 32 << 20), (4 << 20, 16 << 20)];
@@ -206,7 +209,6 @@ impl Announcer {
             }
         }
         self.tell_floors(common, cx);
-        self.reveal(common, cx.pool, cx.clock.now);
         self.list(&mut common.inventory, cx.pool, cx.clock.now);
         let share = self.links.len().div_ceil(ROUND_TICKS).max(LEAST_TURNS);
         self.turns = (self.turns + share).min(SAVED_ROUNDS * self.links.len());
@@ -252,16 +254,18 @@ impl Announcer {
     }
 
     /// Stops hiding the payments that a neighbour has offered, or whose time is up.
-    fn reveal(
+    pub(super) fn reveal(
         &mut self,
+        is_fed: bool,
         Common { inventory, sketcher, .. }: &mut Common,
-        pool: &Pool,
-        now: Moment,
+        cx: &Context<'_>,
     ) {
-        inventory.hidden.retain(|fingerprint, &mut (key, until)| {
-            let stays = now < until
+        let now = cx.clock.now;
+        inventory.hidden.retain(|fingerprint, &mut Hidden { key, parcel, until }| {
+            let is_coming = || is_fed && now < until + FEED_WAIT && (cx.is_delivered)(parcel);
+            let stays = (now < until || is_coming())
                 && inventory.recent.find(*fingerprint).is_some_and(|recent| recent.known == 0);
-            if !stays && pool.tx(key).is_some() {
+            if !stays && cx.pool.tx(key).is_some() {
                 sketcher.set_digest(key, fingerprint.digest);
                 self.backlog.push((key, false));
             }
@@ -280,7 +284,7 @@ impl Announcer {
             let Some(listing) = Listing::of(key, pool).or_else(alone) else { continue };
             let Lane { budget, waiting } =
                 &mut self.lanes[usize::from(listing.bytes > LIGHT_BYTES)];
-            let is_paid = |tx| !self.is_builder && inventory.marks.way(key, tx) == Some(Way::Fed);
+            let is_paid = |tx| !self.is_builder && inventory.marks.is_sent(key, tx);
             if pool.tx(key).is_some_and(is_paid)
                 || waiting.is_empty() && budget.try_spend(listing.bytes, now)
             {

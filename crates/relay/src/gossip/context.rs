@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use ferro_chain::ChainView;
+use ferro_chain::{BuilderKey, ChainParams, ChainView};
 use ferro_pool::Pool;
+use ferro_wire::courier::ParcelId;
 use ferro_wire::{Clock, LinkId};
 
-use super::feed::Roots;
 use super::inventory::Inventory;
 use super::neighbour::Neighbour;
 use super::sketching::Sketcher;
@@ -33,10 +33,23 @@ pub struct Context<'a> {
     pub is_connecting: bool,
     /// Whether delivery is failing, or could not take a neighbour's package straight to a builder.
     pub is_unanswered: bool,
+    /// Whether most builders have said that they hold a parcel.
+    pub is_delivered: &'a dyn Fn(ParcelId) -> bool,
     /// What the feed needs.
     pub roots: Roots<'a>,
     /// Where messages go.
     pub outbox: &'a mut Outbox,
+}
+
+/// What a node needs to take part in feeds.
+#[derive(Clone, Copy)]
+pub struct Roots<'a> {
+    /// The builders, whose stamps show that a feed is alive.
+    pub params: &'a ChainParams,
+    /// This node's key, if it is one.
+    pub key: Option<&'a BuilderKey>,
+    /// Whether its courier has a link. Without one, rescues may depend on gossip, so it takes no feed.
+    pub has_courier: bool,
 }
 
 /// What the parts have in common: who the neighbours are, and who has which transaction.

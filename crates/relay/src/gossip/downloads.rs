@@ -12,6 +12,7 @@ use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude};
 use ferro_wire::{LinkId, Moment};
 
 use super::context::{Common, Context};
+use super::feed::Feed;
 use super::fetching::{Fetcher, InFlight, Supplier};
 use super::settings::Settings;
 use super::wants::{Source, Want};
@@ -37,6 +38,8 @@ pub(super) struct Downloads {
     ticks: u64,
     /// No window is wider than this.
     widest_bytes: u64,
+    /// Whether all are shut for a block.
+    is_yielding: bool,
     behind_until: Moment,
     /// Whether most of our outbound peers fail to deliver, or our upstreams withhold.
     pub(super) is_besieged: bool,
@@ -51,6 +54,7 @@ impl Downloads {
             is_builder,
             ticks: 0,
             widest_bytes: u64::MAX,
+            is_yielding: false,
             behind_until: Moment::START,
             is_besieged: false,
         }
@@ -86,6 +90,11 @@ impl Downloads {
     /// How one of those came.
     pub(super) fn source_of(&self, link: LinkId, token: u64) -> Option<Source> {
         self.suppliers.get(&link)?.judging.get(&token).map(|request| request.want.source)
+    }
+
+    /// The most that any one peer may give the pool to judge at a time.
+    pub(super) fn slice_bytes(&self) -> u64 {
+        if self.is_yielding { 0 } else { self.widest_bytes }
     }
 
     pub(super) fn is_hurried(&self) -> bool {
@@ -142,7 +151,7 @@ impl Downloads {
     pub(super) fn tick(
         &mut self,
         (period, late_by): (Duration, Duration),
-        have_audits_failed: bool,
+        feed: &Feed,
         common: &mut Common,
         cx: &mut Context<'_>,
     ) -> Vec<LinkId> {
@@ -152,11 +161,12 @@ impl Downloads {
             _ if supplier.window.record(now) == Record::Bad => -1,
             neighbour => i32::from(neighbour.stats.accepted + neighbour.stats.sound_names > 0),
         };
-        self.is_besieged = have_audits_failed || self.suppliers.iter().map(vote).sum::<i32>() < 0;
+        self.is_besieged =
+            feed.is_besieged(now) || self.suppliers.iter().map(vote).sum::<i32>() < 0;
         let awaits_us = |(link, supplier): (&LinkId, &Supplier)| {
             !common.neighbours[link].is_stranger() && supplier.window.is_trickle()
         };
-        if late_by > STALL / 4 || self.suppliers.iter().any(awaits_us) {
+        if late_by > STALL / 4 || feed.is_behind(now) || self.suppliers.iter().any(awaits_us) {
             self.behind_until = now + STAYS_BEHIND;
         }
         // The scheduler cannot cut one delivery short. So after a stall they are small, and grow slowly.
@@ -180,8 +190,8 @@ impl Downloads {
             self.is_besieged,
         );
         // A node that is short of time connects a block first. Its links are still read, for the carriers.
-        let yields = cx.is_connecting && is_behind && !cx.is_unanswered;
-        let widest_bytes = if yields { 0 } else { self.widest_bytes };
+        self.is_yielding = cx.is_connecting && is_behind && !cx.is_unanswered;
+        let widest_bytes = self.slice_bytes();
         common.stats.hurried_ticks += u64::from(is_hurried);
         let mut links = Vec::from_iter(self.suppliers.keys().copied());
         links.retain(|&link| {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_chain::hashing::KeyedHasher;
 use ferro_pool::{Change, Pool, RemoveCause, TxKey};
+use ferro_wire::courier::ParcelId;
 use ferro_wire::gossip::{Package, Salt, ShortId};
 use ferro_wire::{Fingerprint, Moment};
 
@@ -28,8 +29,8 @@ pub(super) struct Inventory {
     /// What the pool has taken from a rival branch, and is neither announced nor listed until the
     /// neighbours have been told of that branch.
     pub(super) quiet: BTreeSet<Fingerprint>,
-    /// This node's own payments that nobody is to hear of yet, and until when at most. The wallets' calls bound them.
-    pub(super) hidden: BTreeMap<Fingerprint, (TxKey, Moment)>,
+    /// This node's own payments that nobody is to hear of yet. The wallets' calls bound them.
+    pub(super) hidden: BTreeMap<Fingerprint, Hidden>,
     /// What waits for the announcer's rates. A pool sync must not take it past them.
     pub(super) paced: BTreeSet<TxKey>,
     /// The transactions that the latest block took from our pool. A neighbour that lacks the block
@@ -39,6 +40,14 @@ pub(super) struct Inventory {
     tip_changed: Moment,
     /// What has been fetched on this tip, only to find no room in the pool.
     pub(super) roomless_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Hidden {
+    pub(super) key: TxKey,
+    pub(super) parcel: ParcelId,
+    /// When its carrier has failed, unless the builders have answered.
+    pub(super) until: Moment,
 }
 
 impl Inventory {

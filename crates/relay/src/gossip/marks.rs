@@ -8,7 +8,7 @@ use ferro_wire::{Fingerprint, Moment};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Way {
-    /// It has been passed on in a batch, and never is again.
+    /// The upstream has brought it.
     Fed,
     /// It came another way, and for a while is offered only to those who have no feed.
     Held,
@@ -19,7 +19,9 @@ struct Mark {
     key: TxKey,
     /// Part of the wtxid, since a new witness is news.
     digest: u16,
-    way: Way,
+    way: Option<Way>,
+    /// It has been in a batch of ours, and never is again.
+    is_sent: bool,
     at_ms: u32,
 }
 
@@ -29,18 +31,33 @@ pub(super) struct Marks(Vec<Option<Mark>>);
 
 impl Marks {
     pub(super) fn set(&mut self, (key, tx): (TxKey, &Tx), way: Way, now: Moment) {
-        self.0.resize(self.0.len().max(key.index() + 1), None);
-        self.0[key.index()] = Some(Mark { key, digest: digest(tx), way, at_ms: millis(now) });
+        let mark = self.touch(key, tx);
+        (mark.way, mark.at_ms) = (Some(way), millis(now));
+    }
+
+    pub(super) fn set_sent(&mut self, key: TxKey, tx: &Tx) {
+        self.touch(key, tx).is_sent = true;
     }
 
     pub(super) fn way(&self, key: TxKey, tx: &Tx) -> Option<Way> {
-        self.find(key).filter(|mark| mark.digest == digest(tx)).map(|mark| mark.way)
+        self.find(key).filter(|mark| mark.digest == digest(tx))?.way
+    }
+
+    pub(super) fn is_sent(&self, key: TxKey, tx: &Tx) -> bool {
+        self.find(key).is_some_and(|mark| mark.digest == digest(tx) && mark.is_sent)
     }
 
     /// Whether it was marked less than `span` ago.
     pub(super) fn is_younger(&self, key: TxKey, span: Duration, now: Moment) -> bool {
         let age_ms = |mark: Mark| u128::from(millis(now).wrapping_sub(mark.at_ms));
         self.find(key).is_some_and(|mark| age_ms(mark) < span.as_millis())
+    }
+
+    fn touch(&mut self, key: TxKey, tx: &Tx) -> &mut Mark {
+        self.0.resize(self.0.len().max(key.index() + 1), None);
+        let (digest, place) = (digest(tx), &mut self.0[key.index()]);
+        place.take_if(|mark| (mark.key, mark.digest) != (key, digest));
+        place.get_or_insert(Mark { key, digest, way: None, is_sent: false, at_ms: 0 })
     }
 
     fn find(&self, key: TxKey) -> Option<Mark> {

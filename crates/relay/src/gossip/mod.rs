@@ -50,6 +50,7 @@ use std::time::Duration;
 
 use ferro_chain::{BlockHash, Tx};
 use ferro_pool::{Change, Pool, TxKey};
+use ferro_wire::courier::ParcelId;
 use ferro_wire::gossip::{GossipMessage, Offer, PageEnd, Salt, bytes_of};
 use ferro_wire::{Fingerprint, LinkId, Moment};
 use rand::{Rng, SeedableRng};
@@ -58,11 +59,11 @@ use rand_chacha::ChaCha12Rng;
 use self::allowance::{Allowances, Rates};
 use self::announcer::Announcer;
 use self::context::Common;
-pub use self::context::Context;
+pub use self::context::{Context, Roots};
 use self::downloads::Downloads;
 use self::feed::Feed;
-pub use self::feed::{FeedStatus, Roots};
-use self::inventory::Inventory;
+pub use self::feed::FeedStatus;
+use self::inventory::{Hidden, Inventory};
 use self::neighbour::{Neighbour, NeighbourSet};
 pub use self::refill::Heard;
 use self::routes::{Route, Routes};
@@ -87,8 +88,6 @@ const UNASKED: Rates = Rates {
 /// What any message is charged, so that a flood of empty ones is paid for too. Its offers are not
 /// charged, because an attacker can give an honest peer any number of transactions to offer.
 const MESSAGE_COST_BYTES: u64 = 64;
-/// How long a node that has a feed waits for that to bring its own payment. Offers are so rare then that the first names the source.
-const HIDDEN_BESIDE_FEED: Duration = Duration::from_millis(4_500);
 
 /// One node's gossip.
 pub struct Gossip {
@@ -196,7 +195,7 @@ impl Gossip {
                 self.pass_on_verdicts(link, verdicts, cx);
             }
             self.downloads.fetcher(link, &mut self.common, cx).handle_verdicts(verdicts);
-            self.end_slice(link, cx);
+            self.end_slice(cx);
             self.ticker.wake(cx.clock.now);
         }
     }
@@ -214,6 +213,7 @@ impl Gossip {
         self.common.inventory.handle_tip_change(is_reorganization, cx.pool, cx.clock.now);
         self.announcer.reminders.clear();
         self.sync.handle_tip_change(is_reorganization, cx);
+        self.forgive_backlog();
         if let Some(highest) = cx.pool.take_fallen_floor() {
             self.announcer.tell_floors(&self.common, cx);
             self.sync.ask_for_refills(highest, cx.clock.now);
@@ -244,11 +244,16 @@ impl Gossip {
 
     /// A payment that has just entered the pool has left through a carrier. No neighbour is told of it until one
     /// offers it to us, or `until`. That is not worth the wait while most of our peers fail to deliver.
-    pub fn hide(&mut self, payment: &Tx, pool: &Pool, until: Moment, now: Moment) {
+    pub fn hide(
+        &mut self,
+        (payment, parcel): (&Tx, ParcelId),
+        pool: &Pool,
+        until: Moment,
+        now: Moment,
+    ) {
         if let Some(key) = pool.key_of(&payment.txid()).filter(|_| !self.downloads.is_besieged) {
-            let until =
-                if self.feed.is_fed() { until.max(now + HIDDEN_BESIDE_FEED) } else { until };
-            self.common.inventory.hidden.insert(Fingerprint::of(payment), (key, until));
+            let hidden = Hidden { key, parcel, until };
+            self.common.inventory.hidden.insert(Fingerprint::of(payment), hidden);
             self.common.sketcher.set_digest(key, 0);
             self.ticker.wake(now);
         }
@@ -389,7 +394,8 @@ impl Gossip {
     ) -> Result<(), &'static str> {
         let least = refill::least_in_next_block(cx.pool);
         let now = cx.clock.now;
-        let took = self.sync.handle_page(link, (end, least), &self.common, &mut self.rng, now)?;
+        let gap = sync::routine_gap(self.feed.is_fed(), &mut self.rng);
+        let took = self.sync.handle_page(link, (end, least), &self.common, gap, now)?;
         self.downloads.fetcher(link, &mut self.common, cx).supplier.window.hear_page(took, now);
         self.take_offers(link, offers, Source::Sync, cx);
         Ok(())
@@ -432,14 +438,15 @@ impl Gossip {
 
     fn tick(&mut self, cx: &mut Context<'_>) {
         let (period, now) = (self.ticker.period, cx.clock.now);
-        let (late_by, is_besieged) = (now - self.ticker.next, self.feed.is_besieged(now));
-        for link in self.downloads.tick((period, late_by), is_besieged, &mut self.common, cx) {
+        let late_by = now - self.ticker.next;
+        for link in self.downloads.tick((period, late_by), &self.feed, &mut self.common, cx) {
             self.sync.note_missed(link, now);
         }
         let is_holding = self.release_held(cx.pool, now);
+        self.announcer.reveal(self.feed.is_fed(), &mut self.common, cx);
         self.announcer.tick(self.downloads.is_hurried(), &mut self.common, cx);
         let feed_due = self.tick_feed(late_by, cx);
-        let is_feeding = is_holding || self.has_unsent_batch();
+        let is_feeding = is_holding || self.is_feed_busy();
         let (common, downloads) = (&mut self.common, &self.downloads);
         let has_queue = |link| downloads.has_queue(link);
         self.sync.tick((has_queue, downloads.is_fetching_listed()), common, cx);

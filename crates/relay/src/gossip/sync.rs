@@ -42,8 +42,8 @@ const PAGE_JUDGING: Duration = Duration::from_millis(200);
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The pause after a page that could not be compared.
 const OTHER_TIP_GAP: Duration = Duration::from_millis(500);
-/// The mean pause between one link's routine pages.
-const ROUTINE_GAP: Duration = Duration::from_secs(8);
+/// The mean pause between one link's routine pages, and the same while audits name all that is new.
+const ROUTINE_GAPS: [Duration; 2] = [Duration::from_secs(8), Duration::from_secs(80)];
 /// The same as [`FULL_PAGE`] for a routine page from the top, and for one from further down.
 const ROUTINE_PAGES: [(usize, u16); 2] = [(1_024, 256), (8_192, 1_024)];
 /// Our former tips that are remembered. A neighbour that leaves an older one is synced needlessly.
@@ -187,6 +187,13 @@ impl PoolSync {
         }
     }
 
+    /// Audits no longer cover us, so the routine pages must not wait as if they did.
+    pub(super) fn resume_routine(&mut self, now: Moment) {
+        for peer in self.peers.values_mut() {
+            peer.due = peer.due.min(now + ROUTINE_GAPS[0]);
+        }
+    }
+
     /// Our floor has fallen from `former`, and the neighbours have been told.
     pub(super) fn ask_for_refills(&mut self, former: FeeRate, now: Moment) {
         for peer in self.peers.values_mut() {
@@ -311,7 +318,7 @@ impl PoolSync {
         link: LinkId,
         (end, least): (PageEnd, Magnitude),
         common: &Common,
-        rng: &mut impl Rng,
+        routine_gap: Duration,
         now: Moment,
     ) -> Result<Duration, &'static str> {
         let (stale_before, peer) = (self.stale_before, self.progress(link));
@@ -340,7 +347,7 @@ impl PoolSync {
         // Just after a block, the peer is at our height or the one below. We try them by turns.
         peer.looks_back ^= end == PageEnd::OtherTip;
         peer.due = match end {
-            _ if !peer.is_pressing() => now + ROUTINE_GAP.mul_f64(rng.random_range(0.5..1.5)),
+            _ if !peer.is_pressing() => now + routine_gap,
             PageEnd::OtherTip if !may_look_back(common, now) => now + OTHER_TIP_GAP,
             _ => peer.asked + FULL_PAGE_GAP,
         };
@@ -380,6 +387,11 @@ impl PoolSync {
             }
         }
     }
+}
+
+/// The pause after a routine page.
+pub(super) fn routine_gap(is_audited: bool, rng: &mut impl Rng) -> Duration {
+    ROUTINE_GAPS[usize::from(is_audited)].mul_f64(rng.random_range(0.5..1.5))
 }
 
 /// How a tip is named in [`GossipMessage::Undone`].

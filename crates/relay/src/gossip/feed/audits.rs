@@ -9,9 +9,10 @@ use std::time::Duration;
 use ferro_chain::Tx;
 use ferro_pool::TxKey;
 use ferro_wire::gossip::feed::FeedMessage;
-use ferro_wire::gossip::{MAX_ITEMS, MAX_PAGE_OFFERS, Magnitude, Offer};
+use ferro_wire::gossip::{MAX_PAGE_OFFERS, Magnitude, Offer};
 use ferro_wire::{Fingerprint, LinkId, Moment};
 
+use super::Feed;
 use crate::Direction;
 use crate::gossip::neighbour::Neighbour;
 use crate::gossip::packing::Listing;
@@ -21,16 +22,18 @@ use crate::gossip::{Context, Gossip};
 /// By this age, every sound feed has brought a transaction.
 pub(in crate::gossip) const RIPE: Duration = Duration::from_secs(3);
 const AUDIT_EVERY: Duration = Duration::from_secs(3);
-/// The names that the log holds, and that one link can have waiting. Under a flood, any more are left to a pool sync.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// The names that the log holds, and the messages that one link can have waiting. Any more are left to a pool sync.
 const MAX_NAMES: usize = 1 << 17;
+const MAX_QUEUED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Audits {
     /// What has been passed on and not yet named, oldest first.
     log: VecDeque<Named>,
     due: Moment,
-    /// What the neighbours have named, and is yet to be looked up.
-    queued: BTreeMap<LinkId, VecDeque<Offer>>,
+    /// What the neighbours have named, and is yet to be looked up, each with when it came.
+    queued: BTreeMap<LinkId, VecDeque<(Moment, Vec<Offer>)>>,
     last_served: Option<LinkId>,
 }
 
@@ -52,32 +55,45 @@ impl Audits {
     }
 
     /// Says whether there was room.
-    pub(super) fn queue(&mut self, link: LinkId, offers: Vec<Offer>) -> bool {
+    pub(super) fn queue(&mut self, link: LinkId, offers: Vec<Offer>, now: Moment) -> bool {
         let queued = self.queued.entry(link).or_default();
-        let has_room = queued.len() < MAX_NAMES;
-        queued.extend(offers.into_iter().filter(|_| has_room));
+        let has_room = queued.len() < MAX_QUEUED;
+        queued.extend(has_room.then_some((now, offers)));
         has_room
     }
 
-    pub(super) fn has_queued(&self) -> bool {
-        !self.queued.is_empty()
+    /// Whether one came before then.
+    pub(super) fn has_due(&self, until: Moment) -> bool {
+        self.due_links(until).next().is_some()
     }
 
     pub(super) fn remove_peer(&mut self, link: LinkId) {
         self.queued.remove(&link);
     }
 
-    /// One slice of names. The links take turns.
-    fn take(&mut self) -> Option<(LinkId, Vec<Offer>)> {
-        let next = self.queued.keys().find(|link| Some(**link) > self.last_served);
-        let link = *next.or(self.queued.keys().next())?;
+    fn due_links(&self, until: Moment) -> impl Iterator<Item = LinkId> {
+        let is_due = move |(at, _): &(Moment, _)| *at < until;
+        self.queued.iter().filter(move |(_, it)| it.front().is_some_and(is_due)).map(|(it, _)| *it)
+    }
+
+    /// One message. The links take turns.
+    fn take(&mut self, until: Moment) -> Option<(LinkId, Vec<Offer>)> {
+        let link = self.due_links(until).min_by_key(|it| Some(*it) <= self.last_served)?;
         self.last_served = Some(link);
         let queued = self.queued.get_mut(&link)?;
-        let offers = Vec::from_iter(queued.drain(..queued.len().min(MAX_ITEMS)));
+        let (_, offers) = queued.pop_front()?;
         if queued.is_empty() {
             self.queued.remove(&link);
         }
         Some((link, offers))
+    }
+}
+
+impl Feed {
+    /// An audit waits for the batches that came before it, or it would find all that is in our own backlog. But an
+    /// upstream must not be able to put it off with work.
+    pub(super) fn audits_due_until(&self) -> Moment {
+        self.backlog.judged_until().max(self.ticked_at.earlier_by(LONGEST_WAIT))
     }
 }
 
@@ -113,7 +129,8 @@ impl Gossip {
 
     /// Looks up a slice of the names that have come, and asks for those that we lack.
     pub(super) fn look_up_audit(&mut self, cx: &mut Context<'_>) {
-        let Some((link, offers)) = self.feed.audits.take() else { return };
+        let until = self.feed.audits_due_until();
+        let Some((link, offers)) = self.feed.audits.take(until) else { return };
         let (salt, sketcher) = (self.common.neighbours[&link].salt(), &self.common.sketcher);
         let prefixes = Vec::from_iter(offers.iter().map(|offer| offer.id.prefix));
         let lacking = cx.pool.unknown_prefixes(&prefixes, |at, index| {
@@ -122,14 +139,10 @@ impl Gossip {
         });
         let held = offers.len() - lacking.len();
         self.downloads.fetcher(link, &mut self.common, cx).note_sound_names(held);
-        let least = self.feed.following.answers_above(cx.clock.now);
-        let (owed, excused): (Vec<_>, Vec<_>) =
-            lacking.into_iter().map(|at| offers[at]).partition(|offer| offer.feerate > least);
-        for (offers, source) in [(owed, Source::Audit), (excused, Source::Sync)] {
-            if !offers.is_empty() {
-                self.take_offers(link, &offers, source, cx);
-                self.ticker.wake(cx.clock.now);
-            }
+        if !lacking.is_empty() {
+            let lacking = Vec::from_iter(lacking.into_iter().map(|at| offers[at]));
+            self.take_offers(link, &lacking, Source::Audit, cx);
+            self.ticker.wake(cx.clock.now);
         }
     }
 }

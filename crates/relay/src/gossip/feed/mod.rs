@@ -3,8 +3,11 @@
 //! | Part | What it does |
 //! |---|---|
 //! | `upstream` | Chooses whom to follow, and leaves one that stalls, withholds or sends junk. |
+//! | `misses` | Tells an upstream that withholds from one that is only late. |
+//! | `backlog` | Holds what batches have brought, with costly signatures in a line of their own. |
+//! | `taking` | Has the pool judge that, as fast as the node has time for. |
 //! | `followers` | Gives out this node's slots, and sends them batches. |
-//! | `passing` | Makes a builder's batches, and admits and passes on a relay's. |
+//! | `passing` | Makes a builder's batches, and passes on a relay's. |
 //! | `audits` | Names what has been passed on, some seconds later, and looks up what others name. |
 //! | `outside` | Decides when what came another way is offered to those who have a feed. |
 //!
@@ -12,15 +15,17 @@
 //! and takes that back whenever it has a doubt.
 
 mod audits;
+mod backlog;
 mod followers;
+mod misses;
 mod outside;
 mod passing;
+mod taking;
 mod upstream;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferro_chain::{BuilderKey, ChainParams};
 use ferro_pool::Pool;
 use ferro_wire::gossip::feed::{FeedMessage, Standing};
 use ferro_wire::gossip::{Magnitude, bytes_of};
@@ -29,23 +34,16 @@ use ferro_wire::{LinkId, Moment};
 
 use self::audits::Audits;
 pub(super) use self::audits::RIPE;
+use self::backlog::Backlog;
 use self::followers::Followers;
 use self::outside::Outside;
 use self::passing::Sealing;
-use self::upstream::{Following, Parting};
+use self::upstream::Following;
 use super::{Context, Gossip, MESSAGE_COST_BYTES};
 use crate::{Budget, Direction};
 
-/// What a node needs to take part in feeds.
-#[derive(Clone, Copy)]
-pub struct Roots<'a> {
-    /// The builders, whose stamps show that a feed is alive.
-    pub params: &'a ChainParams,
-    /// This node's key, if it is one.
-    pub key: Option<&'a BuilderKey>,
-    /// Whether its courier has a link. Without one, rescues may depend on gossip, so it takes no feed.
-    pub has_courier: bool,
-}
+/// A backlog that is older than this shows that the node is behind.
+const LAG: Duration = Duration::from_millis(500);
 
 /// A node's place in the feed, for its operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,18 +56,35 @@ pub struct FeedStatus {
     pub followers: usize,
 }
 
+/// Why a relay leaves its upstream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Parting {
+    /// It has no room, or we take no feed now.
+    Blameless,
+    /// It sends more than we can judge.
+    Overflow,
+    /// Its stamps are old, or have come through us.
+    Stale,
+    /// Audits bring most packages before it does.
+    Late,
+    Withholding,
+    Junk,
+}
+
 pub(super) struct Feed {
     is_on: bool,
     is_builder: bool,
     /// The neighbours that have the feature.
     members: BTreeMap<LinkId, Member>,
     following: Following,
+    backlog: Backlog,
     followers: Followers,
     sealing: Sealing,
     audits: Audits,
     outside: Outside,
     /// What we last told the neighbours that our feed brings.
     fed_from: Magnitude,
+    ticked_at: Moment,
 }
 
 /// A neighbour that has the feature.
@@ -94,17 +109,20 @@ impl Feed {
             is_builder,
             members: BTreeMap::new(),
             following: Following::new(name),
+            backlog: Backlog::default(),
             followers: Followers::new(is_builder, now),
             sealing: Sealing::new(now),
             audits: Audits::default(),
             outside: Outside::default(),
             fed_from: Magnitude::MAX,
+            ticked_at: now,
         }
     }
 
     pub(super) fn remove_peer(&mut self, link: LinkId) {
         self.members.remove(&link);
         self.following.remove_peer(link);
+        self.backlog.forget(link);
         self.followers.remove(link);
         self.audits.remove_peer(link);
         self.outside.remove_peer(link);
@@ -118,6 +136,11 @@ impl Feed {
     /// Whether the neighbours have been told that we need no offers.
     pub(super) fn is_fed(&self) -> bool {
         self.fed_from != Magnitude::MAX
+    }
+
+    /// Whether batches wait for the main loop.
+    pub(super) fn is_behind(&self, now: Moment) -> bool {
+        now - self.backlog.fresh.oldest() > LAG
     }
 
     /// Whether audits have lately shown more than one upstream to withhold.
@@ -200,16 +223,13 @@ impl Gossip {
             FeedMessage::Follow(false) => feed.followers.remove(link),
             FeedMessage::Dismiss if is_upstream => self.leave_upstream(Parting::Blameless, cx),
             FeedMessage::Batch { packages, stamp } if is_upstream => {
-                match feed.following.handle_batch(packages, stamp, cx)? {
-                    Some(parting) => self.leave_upstream(parting, cx),
-                    None => self.end_slice(link, cx),
-                }
+                self.handle_batch(packages, stamp, cx)?;
             }
             // These were on their way when we left.
             FeedMessage::Dismiss | FeedMessage::Batch { .. } => {}
             FeedMessage::Audit(offers) => {
                 let is_heeded = !self.common.neighbours[&link].is_stranger();
-                if is_heeded && !(cx.is_ready && feed.audits.queue(link, offers)) {
+                if is_heeded && !(cx.is_ready && feed.audits.queue(link, offers, now)) {
                     self.sync.note_missed(link, now);
                 }
             }
@@ -217,8 +237,24 @@ impl Gossip {
         Ok(())
     }
 
+    /// The tip has moved, and may have overtaken what waits here.
+    pub(super) fn forgive_backlog(&mut self) {
+        if let Some(upstream) = &mut self.feed.following.upstream {
+            let wasted_bytes = self.common.neighbours[&upstream.link].stats.wasted_bytes;
+            upstream.forgive(self.feed.backlog.bytes(), wasted_bytes);
+        }
+    }
+
+    /// Whether the feed needs the next tick.
+    pub(super) fn is_feed_busy(&self) -> bool {
+        self.has_unsent_batch()
+            || self.feed.backlog.bytes() > 0
+            || self.feed.audits.has_due(Moment::NEVER)
+    }
+
     /// Does what is due, at a tick that may itself be late. Returns when it next wants one.
     pub(super) fn tick_feed(&mut self, late_by: Duration, cx: &mut Context<'_>) -> Moment {
+        self.feed.ticked_at = cx.clock.now;
         if !self.feed.is_on || self.feed.members.is_empty() && !self.feed.is_fed() {
             self.feed.sealing.skip_to(self.announcer.listed());
             return Moment::NEVER;
@@ -227,8 +263,7 @@ impl Gossip {
         let mut wakes_at = Moment::NEVER;
         if self.feed.is_builder {
             wakes_at = self.seal(cx);
-        } else if let Some(parting) = self.feed.following.review(may_follow, late_by, cx.clock.now)
-        {
+        } else if let Some(parting) = self.review_upstream(may_follow, late_by, cx) {
             self.leave_upstream(parting, cx);
         } else if may_follow {
             self.choose_upstream(cx);
@@ -249,7 +284,11 @@ impl Gossip {
     fn tell_standing(&mut self, cx: &mut Context<'_>) {
         let hops = self.own_hops(cx);
         let Feed { members, following, followers, fed_from, is_builder, .. } = &mut self.feed;
-        *fed_from = following.fed_from(floor_of(cx.pool), cx.clock.now);
+        let former =
+            std::mem::replace(fed_from, following.fed_from(floor_of(cx.pool), cx.clock.now));
+        if former != Magnitude::MAX && *fed_from == Magnitude::MAX {
+            self.sync.resume_routine(cx.clock.now);
+        }
         for (link, member) in members {
             // Nobody follows a stranger.
             let may_follow_us =

@@ -1,17 +1,20 @@
 //! What came outside the feed may never reach a builder unless it is offered, so it is, at once.
 //!
-//! Two things are *held* for a while first, and are offered to those who have a feed only if ours has not brought them
-//! by then: payments that are on their way by carrier, and what exceeds its link's budget. A node that hurries holds nothing.
+//! Some things are *held* for a while first, and are offered to those who have a feed only if ours has not brought them
+//! by then: payments that are on their way by carrier, what is old, and what exceeds its link's budget. A node that
+//! hurries holds nothing.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use ferro_chain::Tx;
+use ferro_chain::{Tx, prefetch};
 use ferro_pool::{Accepted, MemberOutcome, Pool, TxKey};
-use ferro_wire::gossip::Offer;
+use ferro_wire::gossip::{Magnitude, Offer};
 use ferro_wire::{Fingerprint, LinkId, Moment};
+use smallvec::SmallVec;
 
 use super::budget;
+use super::passing::pooled_key;
 use crate::Budget;
 use crate::gossip::inventory::find_pooled;
 use crate::gossip::marks::Way;
@@ -53,51 +56,75 @@ impl Gossip {
     pub(super) fn note_outside(
         &mut self,
         (link, source): (LinkId, Option<Source>),
-        package @ (_, accepted): (&[Tx], &Accepted),
-        cx: &Context<'_>,
+        package @ (txs, accepted): (&[Tx], &Accepted),
+        cx: &mut Context<'_>,
     ) {
-        // An upstream is not to blame for having taken the other side of a conflict.
-        if source == Some(Source::Audit) && accepted.has_added() && accepted.replaced.is_empty() {
-            self.common.stats.audit_finds += 1;
-            self.feed.following.upstream.iter_mut().for_each(|upstream| upstream.missed += 1);
+        let now = cx.clock.now;
+        let keys: SmallVec<[TxKey; 2]> = txs.iter().filter_map(|tx| pooled_key(tx, cx)).collect();
+        if !accepted.has_added() {
+            // A batch may have overtaken our request.
+            let offered = keys.last().filter(|_| source == Some(Source::Fresh));
+            return offered.into_iter().for_each(|key| self.echo(link, *key, cx));
         }
-        // What pool sync finds is old, so most neighbours have it.
-        if source == Some(Source::Sync) || !self.feed.outside.try_spend(link, cx.clock.now) {
-            self.hold(package, false, cx.pool, cx.clock.now);
+        let is_found = source == Some(Source::Audit);
+        // An upstream is not to blame for having taken the other side of a conflict.
+        if let Some(&key) = keys.last().filter(|_| is_found && accepted.replaced.is_empty()) {
+            self.common.stats.audit_finds += 1;
+            let least = self.feed.following.answers_above(now);
+            if cx.pool.chunk_feerate(key).is_some_and(|it| Magnitude::of_feerate(it) > least)
+                && let Some(upstream) = &mut self.feed.following.upstream
+            {
+                upstream.misses.note_found(key, cx.pool.costly_signatures(txs) > 0, now);
+            }
+        }
+        if self.feed.followers.count() > 0 && (is_found || !self.feed.is_fed()) {
+            self.send_once(&keys, cx);
+        }
+        // What an audit or a pool sync finds is old, so most neighbours have it.
+        if is_found || source == Some(Source::Sync) || !self.feed.outside.try_spend(link, now) {
+            self.hold(package, false, cx.pool, now);
         }
     }
 
-    /// Passes fresh offers on even of what the feed has just brought. Otherwise an upstream could stop a package
-    /// that no builder has, by sending it first.
+    /// Passes fresh offers on even of what we hold, or the feed has just brought. Otherwise an upstream could stop
+    /// a package that no builder has, by sending it first.
     pub(in crate::gossip) fn echo_offers(
         &mut self,
         link: LinkId,
         offers: &[Offer],
         cx: &Context<'_>,
     ) {
-        let (salt, now) = (self.common.neighbours[&link].salt(), cx.clock.now);
-        let (inventory, is_fed) = (&mut self.common.inventory, self.feed.is_fed());
-        let mut sound_names = 0;
-        for offer in offers.iter().take_while(|_| is_fed && self.feed.outside.try_spend(link, now))
-        {
-            let key = find_pooled((offer.id, salt), cx.pool);
-            sound_names += u64::from(key.is_some());
-            if let Some((key, tx)) = key.and_then(|key| Some((key, cx.pool.tx(key)?)))
-                && inventory.marks.way(key, tx) == Some(Way::Fed)
-                && inventory.marks.is_younger(key, HELD_FOR[0] / 2, now)
-                && inventory.recent.find(Fingerprint::of(tx)).is_none_or(|it| it.is_left_to_feed)
-            {
-                self.announcer.offer(key, tx, None, inventory);
+        let salt = self.common.neighbours[&link].salt();
+        let is_looked_up = self.feed.is_fed() || !self.feed.outside.held[1].is_empty();
+        for offers in offers.chunks(prefetch::BATCH).filter(|_| is_looked_up) {
+            cx.pool.prefetch_prefixes(offers.iter().map(|offer| offer.id.prefix));
+            for key in offers.iter().filter_map(|offer| find_pooled((offer.id, salt), cx.pool)) {
+                self.common.neighbours.entry(link).and_modify(|it| it.stats.sound_names += 1);
+                self.echo(link, key, cx);
             }
         }
-        self.common.neighbours.entry(link).and_modify(|it| it.stats.sound_names += sound_names);
+    }
+
+    fn echo(&mut self, link: LinkId, key: TxKey, cx: &Context<'_>) {
+        let (Some(tx), now) = (cx.pool.tx(key), cx.clock.now) else { return };
+        let inventory = &mut self.common.inventory;
+        let is_untold = match inventory.marks.way(key, tx) {
+            Some(Way::Fed) => inventory.marks.is_younger(key, HELD_FOR[0] / 2, now),
+            way => way.is_some(),
+        };
+        if is_untold
+            && inventory.recent.find(Fingerprint::of(tx)).is_none_or(|it| it.is_left_to_feed)
+            && self.feed.outside.try_spend(link, now)
+        {
+            self.announcer.offer(key, tx, None, inventory);
+        }
     }
 
     /// Offers what the feed has failed to bring. Says whether anything is still held.
     pub(in crate::gossip) fn release_held(&mut self, pool: &Pool, now: Moment) -> bool {
-        let inventory = &mut self.common.inventory;
+        let (inventory, is_hurried) = (&mut self.common.inventory, self.downloads.is_hurried());
         for held in &mut self.feed.outside.held {
-            while let Some((_, key)) = held.pop_front_if(|(until, _)| *until <= now) {
+            while let Some((_, key)) = held.pop_front_if(|(until, _)| is_hurried || *until <= now) {
                 if let Some(tx) =
                     pool.tx(key).filter(|tx| inventory.marks.way(key, tx) == Some(Way::Held))
                 {

@@ -3,15 +3,17 @@
 //! What a peer says of its distance only decides who is asked first. It keeps its follower only while fresh stamps of a
 //! builder come, audits find little that it has left out, and the pool takes nearly all that it sends.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferro_wire::gossip::feed::{FeedMessage, MAX_PATH, Stamp};
-use ferro_wire::gossip::{Magnitude, Package, bytes_of};
+use ferro_wire::gossip::{Magnitude, Package};
 use ferro_wire::{LinkId, Moment};
 
-use super::budget;
+use super::backlog::Arrival;
+use super::misses::Misses;
+use super::{Parting, budget};
 use crate::Budget;
+use crate::gossip::marks::Way;
 use crate::gossip::{Context, Gossip, UNASKED};
 
 /// A stamp counts for this long.
@@ -22,36 +24,18 @@ const OVERLAP: Duration = Duration::from_millis(1_500);
 const STALL: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
 /// By how much a root's clock may fall behind ours with each stamp.
 const DRIFT: Duration = Duration::from_millis(2);
-/// What may wait to be judged: two seconds of the worst burst. Past that, offers bring the best first.
-const QUEUED_BYTES: u64 = 8 << 20;
+/// What an upstream may waste at once.
+const WASTED_BYTES: u64 = 8 << 20;
 /// What a stamp counts as among wasted bytes, so that an upstream cannot have thousands verified.
 const STAMP_BYTES: u64 = 4 << 10;
 /// Audits still name what came before an upstream's time, or before a floor fell, for this long.
 const AUDITS_TRAIL: Duration = Duration::from_secs(8);
-/// An upstream fails once audits have found this many that it left out, and one for every so many that it brought.
-/// Whatever it withholds below that still comes by the audits.
-const MISSES: (u64, u64) = (8, 64);
-/// Both counts halve this often.
-const HALF_LIFE: Duration = Duration::from_secs(4);
-/// After a failed audit or an overflow, the node takes only offers for this long.
+/// After an overflow, the node takes only offers for this long.
 const REST: Duration = Duration::from_secs(5);
 /// A second failed audit within this time is a siege, which lasts for half as long.
 const SIEGE: Duration = Duration::from_secs(60);
 /// For how long a peer with no strike is not asked again. Each strike makes that four times longer, up to this many.
 const SHUNNING: (Duration, u32) = (Duration::from_millis(2_500), 4);
-
-/// Why a relay leaves its upstream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Parting {
-    /// It has no room, or we take no feed now.
-    Blameless,
-    /// It sends more than we can judge.
-    Overflow,
-    /// Its stamps are old, or have come through us.
-    Stale,
-    Withholding,
-    Junk,
-}
 
 pub(super) struct Following {
     /// This node's name in paths.
@@ -77,14 +61,10 @@ pub(super) struct Upstream {
     has_news: bool,
     /// The highest floor lately, ours or the feed's, and until when that counts.
     highest_floor: (Magnitude, Moment),
-    queue: VecDeque<Package>,
-    queued_bytes: u64,
     waste: Budget,
-    /// The link's total of wasted bytes, as far as it has been charged.
+    /// The link's total of wasted bytes, as far as it has been charged or forgiven.
     charged_bytes: u64,
-    pub(super) brought: u64,
-    pub(super) missed: u64,
-    halves_at: Moment,
+    pub(super) misses: Misses,
 }
 
 impl Following {
@@ -147,77 +127,26 @@ impl Following {
         Some(stamp)
     }
 
-    /// Queues the upstream's packages, and says whether that ends it.
-    pub(super) fn handle_batch(
-        &mut self,
-        packages: Vec<Package>,
-        stamp: Option<Box<Stamp>>,
-        cx: &Context<'_>,
-    ) -> Result<Option<Parting>, &'static str> {
-        let (Some(upstream), now) = (&mut self.upstream, cx.clock.now) else { return Ok(None) };
-        if packages.iter().any(Package::is_empty) {
-            return Err("an empty package in a batch");
-        }
-        if let Some(stamp) = stamp {
-            if !stamp.is_genuine(cx.roots.params) {
-                return Err("a forged stamp");
-            } else if stamp.path.contains(&self.name) {
-                return Ok(Some(Parting::Stale));
-            } else if !upstream.waste.try_spend(STAMP_BYTES, now) {
-                return Ok(Some(Parting::Junk));
-            }
-            upstream.hear(stamp, now);
-        }
-        upstream.queued_bytes += packages.iter().map(|txs| bytes_of(txs)).sum::<u64>();
-        upstream.queue.extend(packages);
-        Ok((upstream.queued_bytes > QUEUED_BYTES).then_some(Parting::Overflow))
-    }
-
-    /// Says whether the upstream is to be left.
-    pub(super) fn review(
-        &mut self,
-        may_follow: bool,
-        late_by: Duration,
-        now: Moment,
-    ) -> Option<Parting> {
-        let upstream = self.upstream.as_mut()?;
-        if late_by > STALL.0 {
-            upstream.fresh_until = upstream.fresh_until.max(now + STALL.1);
-        }
-        let has_failed = upstream.missed >= MISSES.0.max(upstream.brought / MISSES.1);
-        if now >= upstream.halves_at {
-            (upstream.brought, upstream.missed) = (upstream.brought / 2, upstream.missed / 2);
-            upstream.halves_at = now + HALF_LIFE;
-        }
-        match () {
-            () if has_failed => Some(Parting::Withholding),
-            () if now >= upstream.fresh_until => Some(Parting::Stale),
-            () => (!may_follow).then_some(Parting::Blameless),
-        }
-    }
-
     pub(super) fn poll_timeout(&self) -> Moment {
         self.upstream.as_ref().map_or(Moment::NEVER, |upstream| upstream.fresh_until)
     }
 }
 
 impl Upstream {
-    pub(super) fn queued(&self) -> &VecDeque<Package> {
-        &self.queue
-    }
-
-    pub(super) fn pop(&mut self) -> Option<Package> {
-        self.queue.pop_front().inspect(|package| self.queued_bytes -= bytes_of(package))
-    }
-
     pub(super) fn has_news(&self) -> bool {
         self.has_news
     }
 
     /// Takes the link's total of wasted bytes, and says whether that is within its allowance.
     pub(super) fn charge(&mut self, wasted_bytes: u64, now: Moment) -> bool {
-        let charged_bytes = std::mem::replace(&mut self.charged_bytes, wasted_bytes);
-        self.waste.try_spend(wasted_bytes - charged_bytes, now)
+        let bytes = wasted_bytes.saturating_sub(self.charged_bytes);
+        self.charged_bytes += bytes;
+        self.waste.try_spend(bytes, now)
+    }
+
+    /// A block has overtaken this much of the backlog, which may now be a waste through no fault of the upstream.
+    pub(super) fn forgive(&mut self, bytes: u64, wasted_bytes: u64) {
+        self.charged_bytes = self.charged_bytes.max(wasted_bytes + bytes);
     }
 
     /// Stamps must keep pace with our own clock, so neither a recording nor a slow trickle stays fresh.
@@ -239,6 +168,59 @@ impl Upstream {
 }
 
 impl Gossip {
+    /// Queues the upstream's packages, unless its stamp ends it.
+    pub(super) fn handle_batch(
+        &mut self,
+        packages: Vec<Package>,
+        stamp: Option<Box<Stamp>>,
+        cx: &mut Context<'_>,
+    ) -> Result<(), &'static str> {
+        let (Following { name, upstream, .. }, now) = (&mut self.feed.following, cx.clock.now);
+        let Some(upstream) = upstream else { return Ok(()) };
+        if packages.iter().any(Package::is_empty) {
+            return Err("an empty package in a batch");
+        }
+        let (link, backlog) = (upstream.link, &mut self.feed.backlog);
+        for package in packages {
+            backlog.fresh.push(Arrival { link, at: now, package });
+        }
+        let parting = match stamp {
+            Some(stamp) if !stamp.is_genuine(cx.roots.params) => return Err("a forged stamp"),
+            _ if backlog.has_overflowed(now) => Some(Parting::Overflow),
+            Some(stamp) if stamp.path.contains(name) => Some(Parting::Stale),
+            Some(_) if !upstream.waste.try_spend(STAMP_BYTES, now) => Some(Parting::Junk),
+            stamp => {
+                stamp.into_iter().for_each(|stamp| upstream.hear(stamp, now));
+                None
+            }
+        };
+        match parting {
+            Some(parting) => self.leave_upstream(parting, cx),
+            None => self.end_slice(cx),
+        }
+        Ok(())
+    }
+
+    /// Says whether the upstream is to be left, at a tick that may itself be late.
+    pub(super) fn review_upstream(
+        &mut self,
+        may_follow: bool,
+        late_by: Duration,
+        cx: &Context<'_>,
+    ) -> Option<Parting> {
+        let (upstream, now) = (self.feed.following.upstream.as_mut()?, cx.clock.now);
+        if late_by > STALL.0 {
+            upstream.fresh_until = upstream.fresh_until.max(now + STALL.1);
+        }
+        let marks = &self.common.inventory.marks;
+        let was_brought = |key| Some(marks.way(key, cx.pool.tx(key)?) == Some(Way::Fed));
+        let judged_until = self.feed.backlog.judged_until().min(now);
+        upstream.misses.review(was_brought, judged_until).or(match () {
+            () if now >= upstream.fresh_until => Some(Parting::Stale),
+            () => (!may_follow).then_some(Parting::Blameless),
+        })
+    }
+
     /// Asks the neighbour that is nearest to a root, if we follow none. Strangers are left out, or anyone could be it.
     pub(super) fn choose_upstream(&mut self, cx: &mut Context<'_>) {
         let (feed, now) = (&mut self.feed, cx.clock.now);
@@ -270,14 +252,9 @@ impl Gossip {
             last: None,
             has_news: false,
             highest_floor: Default::default(),
-            queue: VecDeque::new(),
-            queued_bytes: 0,
-            // A block that overtakes the queue makes all of that a waste.
-            waste: budget((UNASKED.chosen.0, QUEUED_BYTES), now),
+            waste: budget((UNASKED.chosen.0, WASTED_BYTES), now),
             charged_bytes: self.common.neighbours[&link].stats.wasted_bytes,
-            brought: 0,
-            missed: 0,
-            halves_at: now + HALF_LIFE,
+            misses: Misses::new(now),
         });
     }
 
@@ -287,15 +264,16 @@ impl Gossip {
         if let Some(hops) = following.hops().filter(|_| self.feed.followers.count() > 0) {
             following.descendants = (now + FRESH_FOR, hops);
         }
-        let Some(Upstream { link, since, queue, .. }) = following.upstream.take() else { return };
+        let Some(Upstream { link, since, .. }) = following.upstream.take() else { return };
         let (strikes, name) = match parting {
             Parting::Blameless => (0, "blameless"),
             Parting::Overflow => (0, "overflow"),
             Parting::Stale => (1, "stale"),
+            Parting::Late => (1, "late"),
             Parting::Junk => (2, "junk"),
             Parting::Withholding => (3, "withholding"),
         };
-        if matches!(parting, Parting::Overflow | Parting::Withholding) {
+        if parting == Parting::Overflow {
             following.rests_until = now + REST;
         }
         if parting == Parting::Withholding
@@ -308,7 +286,7 @@ impl Gossip {
             member.strikes = (former + strikes).min(SHUNNING.1);
             member.shunned_until = now + SHUNNING.0 * 4_u32.pow(member.strikes);
         }
-        if !queue.is_empty() {
+        if (strikes > 1 || parting == Parting::Overflow) && self.feed.backlog.forget(link) {
             self.sync.note_missed(link, now);
         }
         tracing::debug!(link = link.0, why = name, "left the feed");

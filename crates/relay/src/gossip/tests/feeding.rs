@@ -1,5 +1,7 @@
 //! The feed, with honest and hostile upstreams. Member 0 is the builder.
 
+use std::time::Duration;
+
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_pool::Limits;
@@ -9,7 +11,7 @@ use ferro_wire::gossip::{GossipMessage, Magnitude, Package, Salt};
 use ferro_wire::peers::Features;
 
 use super::mesh::Mesh;
-use super::{PROMISED_MS, child, payment};
+use super::{PARCEL, PROMISED_MS, child, payment};
 use crate::CloseReason;
 
 const PUPPET: usize = 100;
@@ -43,6 +45,18 @@ fn partings(mesh: &Mesh, index: usize, why: &str) -> u64 {
 
 fn say(mesh: &mut Mesh, from: usize, to: usize, message: FeedMessage) {
     mesh.say(from, to, GossipMessage::Feed(message));
+}
+
+/// A payment has left through a carrier, which has 1.5 s.
+fn hide(mesh: &mut Mesh, index: usize, tx: &Tx) {
+    mesh.drive(index, |gossip, cx| {
+        gossip.hide(
+            (tx, PARCEL),
+            cx.pool,
+            cx.clock.now + Duration::from_millis(1_500),
+            cx.clock.now,
+        )
+    });
 }
 
 /// Member 2 dials a puppet that claims to be next to a builder, and then the honest member 1. Member 3 follows it.
@@ -168,6 +182,62 @@ fn audits_bring_what_an_upstream_withholds_and_then_replace_it() {
         (partings(&hostile.mesh, 2, "withholding"), upstream(&hostile.mesh, 2)),
         (1, Some(1))
     );
+    assert!(hostile.mesh.members[3].gossip.stats().partings.is_empty(), "its follower is blamed");
+}
+
+#[test]
+fn an_upstream_that_is_late_for_a_while_is_kept_and_one_that_stays_late_is_left() {
+    let (mut hostile, mut owed) = (Hostile::new(), Vec::new());
+    for round in 0..100 {
+        let txs = Vec::from_iter((0..20).map(|at| payment(20 * round + at, 900)));
+        txs.iter().for_each(|tx| hostile.mesh.submit(0, &[tx]));
+        owed.extend(txs.into_iter().map(|tx| Package::from_iter([tx])));
+        let late_rounds = if (30..42).contains(&round) || round >= 60 { 13 } else { 0 };
+        let sent = owed.drain(..owed.len().saturating_sub(20 * late_rounds)).collect();
+        hostile.beat(sent, |_| {});
+        if round == 59 {
+            let stats = hostile.mesh.members[2].gossip.stats();
+            assert!(stats.audit_finds > 0 && stats.partings.is_empty(), "{stats:?}");
+        }
+    }
+    assert_eq!((partings(&hostile.mesh, 2, "late"), upstream(&hostile.mesh, 2)), (1, Some(1)));
+}
+
+#[test]
+fn a_herd_takes_as_long_as_its_signatures_and_holds_up_nothing_else() {
+    let mut mesh = settled(5, &[(1, 0), (2, 1), (3, 2), (4, 0)]);
+    mesh.link(2, 4);
+    mesh.run_ms(PROMISED_MS);
+    mesh.members[2].job_ms = 500;
+    let close = |coin| TxBuilder::new([Utxo::genesis(coin)]).ecdsa().fee_sat(900).build();
+    let herd = Vec::from_iter((1..2_500).map(close));
+    herd.iter().for_each(|tx| mesh.submit_verified(0, tx));
+    mesh.run_ms(2_000);
+    mesh.submit(0, &[&payment(0, 900)]);
+    mesh.run_ms(1_000);
+    assert!(mesh.holds(3, &[&payment(0, 900)]) && mesh.members[3].pool.totals().txs < 500);
+    mesh.run_ms(25_000);
+    assert!(mesh.holds(3, &Vec::from_iter(&herd)));
+    for member in &mesh.members[1..] {
+        let stats = member.gossip.stats();
+        assert!(stats.bodies < 5_000 && stats.partings.is_empty(), "{stats:?}");
+    }
+}
+
+#[test]
+fn a_node_that_is_short_of_time_connects_a_block_first_and_takes_offers_if_it_stays_so() {
+    let mut mesh = settled(2, &[(1, 0)]);
+    for (coin, span_ms) in [(0, 3_000), (1, 8_000)] {
+        (mesh.members[1].timer_ms, mesh.members[1].is_connecting) = (150, true);
+        mesh.run_ms(1_000);
+        mesh.submit(0, &[&payment(coin, 900)]);
+        mesh.run_ms(span_ms);
+        assert!(!mesh.holds(1, &[&payment(coin, 900)]));
+        assert_eq!(partings(&mesh, 1, "overflow"), u64::from(coin));
+        (mesh.members[1].timer_ms, mesh.members[1].is_connecting) = (1, false);
+        mesh.run_ms(1_000);
+        assert!(mesh.holds(1, &[&payment(coin, 900)]));
+    }
 }
 
 #[test]
@@ -265,7 +335,8 @@ fn a_source_says_nothing_of_its_payment_until_the_feed_brings_it_or_fails_to() {
         let (mut mesh, tx) = (settled(3, &[(1, 0), (2, 1), (PUPPET, 1)]), payment(0, 900));
         mesh.say(PUPPET, 1, GossipMessage::Open(Salt(1)));
         mesh.submit(1, &[&tx]);
-        mesh.drive(1, |gossip, cx| gossip.hide(&tx, cx.pool, cx.clock.now, cx.clock.now));
+        mesh.delivered.push(PARCEL);
+        hide(&mut mesh, 1, &tx);
         mesh.run_ms(3_500);
         let has_spoken = |mesh: &Mesh| {
             mesh.to_puppets.iter().any(|(_, said)| matches!(said, GossipMessage::Announce { .. }))
@@ -278,6 +349,17 @@ fn a_source_says_nothing_of_its_payment_until_the_feed_brings_it_or_fails_to() {
         assert!(has_spoken(&mesh) && mesh.holds(2, &[&tx]));
         assert_eq!(mesh.members[2].gossip.stats().offers, u64::from(!is_delivered));
     }
+}
+
+#[test]
+fn a_payment_without_receipts_is_offered_as_soon_as_it_would_be_without_a_feed() {
+    let (mut mesh, tx) = (settled(3, &[(1, 0), (2, 1)]), payment(0, 900));
+    mesh.submit(2, &[&tx]);
+    hide(&mut mesh, 2, &tx);
+    mesh.run_ms(1_400);
+    assert!(!mesh.holds(1, &[&tx]));
+    mesh.run_ms(700);
+    assert!(mesh.holds(0, &[&tx]));
 }
 
 #[test]

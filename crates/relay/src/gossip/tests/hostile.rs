@@ -112,7 +112,9 @@ fn a_node_s_own_payment_is_offered_only_once_it_has_come_back_and_like_any_other
         let (mut mesh, tx) = (with_puppets(1), payment(0, 5_000));
         if is_own {
             mesh.submit(1, &[&tx]);
-            mesh.drive(1, |gossip, cx| gossip.hide(&tx, cx.pool, Moment::NEVER, cx.clock.now));
+            mesh.drive(1, |gossip, cx| {
+                gossip.hide((&tx, PARCEL), cx.pool, Moment::NEVER, cx.clock.now)
+            });
         }
         let offers = |mesh: &mut Mesh| {
             mesh.run_ms(1_000);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ferro_chain::{BuilderKey, ChainParams, MemoryView, StandInVerifier, Tx};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Limits, Options, Pool};
+use ferro_wire::courier::ParcelId;
 use ferro_wire::gossip::{GossipMessage, ShortId};
 use ferro_wire::peers::Features;
 use ferro_wire::{Clock, LinkId, Message, Moment, NodeId, Purpose};
@@ -41,6 +42,8 @@ pub(super) struct Mesh {
     pub(super) delay: Duration,
     /// Without these, every member hurries.
     pub(super) has_receipts: bool,
+    /// The parcels that most builders hold.
+    pub(super) delivered: Vec<ParcelId>,
     /// What each end of a new link names.
     pub(super) features: Features,
     params: ChainParams,
@@ -84,6 +87,7 @@ impl Mesh {
             builders: builders.into(),
             delay: Duration::from_millis(30),
             has_receipts: false,
+            delivered: Vec::new(),
             features: Features::NONE,
             keys: (0..builders).filter_map(|at| BuilderKey::new(&[at; 32], &params)).collect(),
             params,
@@ -254,7 +258,7 @@ impl Mesh {
             &mut self.members[index];
         let (is_connecting, is_unanswered) = (*is_connecting, !self.has_receipts);
         let clock = Clock { now: self.now, unix_ms: self.now.as_micros() / 1_000 };
-        let key = self.keys.get(index);
+        let (key, is_delivered) = (self.keys.get(index), &|id| self.delivered.contains(&id));
         let roots = Roots { params: &self.params, key, has_courier: self.has_receipts };
         call(
             gossip,
@@ -266,6 +270,7 @@ impl Mesh {
                 forks,
                 is_ready: true,
                 is_unanswered,
+                is_delivered,
                 is_connecting,
                 roots,
                 outbox,
@@ -286,6 +291,7 @@ impl Mesh {
             forks,
             is_ready: true,
             is_unanswered,
+            is_delivered,
             is_connecting,
             roots,
             outbox,

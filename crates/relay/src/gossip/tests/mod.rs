@@ -19,7 +19,9 @@ mod vacancies;
 
 use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_wire::courier::{ParcelId, Priority};
 
+const PARCEL: ParcelId = ParcelId { priority: Priority(0), serial: 1 };
 /// Promise 3.
 const PROMISED_MS: u64 = 10_000;
 

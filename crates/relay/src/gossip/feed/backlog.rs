@@ -1,0 +1,91 @@
+//! What batches have brought, and the pool has yet to judge.
+//!
+//! Nearly every package is judged at once. One that needs a job or a second chance moves to a second line, which the
+//! intake drains as fast as it gets time for signatures. So a herd takes as long as this host needs for it, and
+//! holds up no payment meanwhile.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ferro_wire::gossip::{Package, bytes_of};
+use ferro_wire::{LinkId, Moment};
+
+/// What each line may hold, and for how long. The first outlasts a block's turn, and the second a herd on a crowded
+/// host. Past that the node cannot judge everything, and offers bring it the best first.
+const LIMITS: [(u64, Duration); 2] =
+    [(12 << 20, Duration::from_secs(6)), (24 << 20, Duration::from_secs(60))];
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    pub(super) fresh: Line,
+    pub(super) slow: Line,
+}
+
+#[derive(Default)]
+pub(super) struct Line {
+    arrivals: VecDeque<Arrival>,
+    bytes: u64,
+}
+
+pub(super) struct Arrival {
+    pub(super) link: LinkId,
+    pub(super) at: Moment,
+    pub(super) package: Package,
+}
+
+impl Backlog {
+    pub(super) fn bytes(&self) -> u64 {
+        self.fresh.bytes + self.slow.bytes
+    }
+
+    /// All that came before this has been judged, or is in the intake.
+    pub(super) fn judged_until(&self) -> Moment {
+        self.fresh.oldest().min(self.slow.oldest())
+    }
+
+    pub(super) fn has_overflowed(&self, now: Moment) -> bool {
+        let mut lines = [&self.fresh, &self.slow].into_iter().zip(LIMITS);
+        lines.any(|(line, (bytes, wait))| line.bytes > bytes || now - line.oldest() > wait)
+    }
+
+    /// Says whether the link had brought any of it.
+    pub(super) fn forget(&mut self, link: LinkId) -> bool {
+        let before = self.bytes();
+        for Line { arrivals, bytes } in [&mut self.fresh, &mut self.slow] {
+            arrivals.retain(|arrival| arrival.link != link);
+            *bytes = arrivals.iter().map(|arrival| bytes_of(&arrival.package)).sum();
+        }
+        self.bytes() < before
+    }
+}
+
+impl Line {
+    pub(super) fn push(&mut self, arrival: Arrival) {
+        self.bytes += bytes_of(&arrival.package);
+        self.arrivals.push_back(arrival);
+    }
+
+    /// Takes the oldest, if this link has brought it.
+    pub(super) fn pop(&mut self, link: LinkId) -> Option<Arrival> {
+        let arrival = self.arrivals.pop_front_if(|arrival| arrival.link == link)?;
+        self.bytes -= bytes_of(&arrival.package);
+        Some(arrival)
+    }
+
+    /// Who has brought the oldest.
+    pub(super) fn link(&self) -> Option<LinkId> {
+        self.arrivals.front().map(|arrival| arrival.link)
+    }
+
+    pub(super) fn oldest(&self) -> Moment {
+        self.arrivals.front().map_or(Moment::NEVER, |arrival| arrival.at)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.arrivals.is_empty()
+    }
+
+    pub(super) fn packages(&self) -> impl Iterator<Item = &Package> {
+        self.arrivals.iter().map(|arrival| &arrival.package)
+    }
+}

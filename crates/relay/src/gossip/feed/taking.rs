@@ -1,0 +1,98 @@
+//! From the backlog to the pool, in slices that are no larger than the node's windows for offers.
+//!
+//! So a node that has stalled takes little at a time, and one that is short of time connects a block first.
+
+use std::time::Duration;
+
+use ferro_chain::DiskAllowance;
+use ferro_wire::gossip::bytes_of;
+use ferro_wire::{LinkId, Moment};
+
+use super::backlog::Arrival;
+use super::passing::{GROUP, has_changed, pooled_key};
+use crate::gossip::wants::Source;
+use crate::gossip::{Context, Gossip};
+use crate::intake::{self, Origin, SLICE_OPS};
+
+/// The upstream's packages that the intake may have at once. The rest keep their order in the backlog.
+const MAX_JUDGING: usize = 512;
+/// The slow line waits this long for the rest of a batch, so that its signatures share a job.
+const GATHERING: Duration = Duration::from_millis(50);
+
+impl Gossip {
+    /// When [`take_feed`](Self::take_feed) is next wanted.
+    pub fn poll_feed(&self) -> Moment {
+        let backlog = &self.feed.backlog;
+        let has_work = !backlog.fresh.is_empty()
+            || backlog.slow.link().is_some_and(|link| self.downloads.judging(link) < MAX_JUDGING)
+            || self.feed.audits.has_due(self.feed.audits_due_until());
+        if has_work && self.downloads.slice_bytes() > 0 { Moment::START } else { Moment::NEVER }
+    }
+
+    /// Judges a slice of what the upstream has sent, and of the audits. The pool must be in step with the chain.
+    pub fn take_feed(&mut self, cx: &mut Context<'_>) {
+        self.look_up_audit(cx);
+        if let Some(link) = self.feed.backlog.fresh.link() {
+            self.take_fresh(link, cx);
+        }
+        let backlog = &self.feed.backlog;
+        if let Some(link) = backlog.slow.link()
+            && (backlog.fresh.is_empty() || cx.clock.now - backlog.slow.oldest() >= GATHERING)
+        {
+            self.take_slow(link, cx);
+        }
+        self.end_slice(cx);
+    }
+
+    fn take_fresh(&mut self, link: LinkId, cx: &mut Context<'_>) {
+        let (start_ops, disk) = (cx.pool.metered_ops(), DiskAllowance::new(cx.view));
+        let (bar, mut bytes) = (self.offered_below(link), 0);
+        for taken in 0..GROUP.0 * GROUP.1 {
+            let fresh = &mut self.feed.backlog.fresh;
+            if taken % GROUP.0 == 0 {
+                let coming = fresh.packages().take(GROUP.0);
+                coming.flat_map(|txs| txs.iter().take(2)).for_each(|tx| cx.pool.prefetch_for(tx));
+            }
+            let Some(arrival) = fresh.pop(link) else { break };
+            bytes += bytes_of(&arrival.package);
+            self.take_at_once(arrival, bar, cx);
+            if bytes >= self.downloads.slice_bytes()
+                || cx.pool.metered_ops() - start_ops >= SLICE_OPS
+                || !disk.is_left(cx.view)
+            {
+                break;
+            }
+        }
+    }
+
+    fn take_at_once(&mut self, arrival: Arrival, bar: u64, cx: &mut Context<'_>) {
+        let Arrival { link, ref package, .. } = arrival;
+        let Context { clock, pool, view, outbox, intake, .. } = cx;
+        let mut judging = intake::Context { clock: *clock, pool, view: *view, outbox };
+        let accepted = intake.admit_at_once(Origin::Gossip(link), package, &mut judging);
+        if accepted.is_none() && !package.iter().all(|tx| pooled_key(tx, cx).is_some()) {
+            return self.feed.backlog.slow.push(arrival);
+        }
+        self.downloads.fetcher(link, &mut self.common, cx).note_fed(package, accepted.as_ref());
+        self.pass_on((link, bar), package, accepted.as_ref().is_some_and(has_changed), cx);
+    }
+
+    /// These go the way of a push, with its second chances.
+    fn take_slow(&mut self, link: LinkId, cx: &mut Context<'_>) {
+        let mut bytes = 0;
+        while self.downloads.judging(link) < MAX_JUDGING
+            && bytes < self.downloads.slice_bytes()
+            && let Some(Arrival { package, .. }) = self.feed.backlog.slow.pop(link)
+        {
+            bytes += bytes_of(&package);
+            let is_pooled = package.iter().all(|tx| pooled_key(tx, cx).is_some());
+            let mut fetcher = self.downloads.fetcher(link, &mut self.common, cx);
+            if is_pooled {
+                fetcher.note_fed(&package, None);
+                self.pass_on((link, 0), &package, false, cx);
+            } else {
+                fetcher.take_unasked(package, Source::Feed);
+            }
+        }
+    }
+}
