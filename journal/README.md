@@ -90,7 +90,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 |---|---|
 | [Slow gossip](slow-gossip.md) | Links take turns at one log, one window follows the link and the intake, and ranks, shortlists and the request tracker are gone. |
 | [The wire's version](wire-version.md) | It rose once more. From here on a greeting names features, and heartbeats can gain signed fields. |
-| [The feed](feed.md) | A relay follows one peer's batches, and its other peers audit that. It saved about a quarter, and is out again until starved relays bear it. |
+| [The feed](feed.md) | A relay follows one peer's batches, and its other peers audit that. |
 | [Sketches](sketches.md) | Pool sync sends digests of what a node holds, so that only the difference is offered. |
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. *[Slow gossip](slow-gossip.md) replaced that pace, and [carriers](carriers.md) the pushing.* |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. *[Sketches](sketches.md) replaced the sweeps.* |
