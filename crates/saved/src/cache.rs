@@ -4,7 +4,7 @@
 //! only the best are, those that are on their first way to the builders, and a few others in turn. All others
 //! are read from the disk when their turn comes.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::table::ShardedMap;
@@ -93,6 +93,8 @@ pub(super) struct Cache {
     /// The parcels that have no record, oldest first, with their sizes and when each is given up.
     unsaved: VecDeque<(ParcelId, usize, Moment)>,
     unsaved_bytes: usize,
+    /// Each record's latest [`Effect::Resend`], which delivery may still be offering.
+    resent: BTreeMap<RecordSlot, ParcelId>,
     parcels_made: u64,
     effects: VecDeque<Effect>,
 }
@@ -173,6 +175,7 @@ impl Cache {
             departed: Vec::new(),
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
+            resent: BTreeMap::new(),
             parcels_made: 0,
             effects: VecDeque::new(),
         }
@@ -333,6 +336,12 @@ impl Cache {
         self.effects.extend(parcel.map(Effect::Forget));
     }
 
+    /// Lets go of a record that has ended, and recalls every offer of it.
+    pub(super) fn release_ended(&mut self, rank: Rank) {
+        self.release(rank);
+        self.effects.extend(self.resent.remove(&rank.1).map(Effect::Forget));
+    }
+
     /// Lets go of a record that has confirmed, if it is here.
     pub(super) fn release_confirmed(&mut self, rank: Rank) {
         let parcel = self.take(rank).and_then(|held| held.parcel);
@@ -340,8 +349,9 @@ impl Cache {
     }
 
     /// Has this offered to each builder until it has answered, whatever is held of the record.
-    pub(super) fn offer_once(&mut self, shown: &Shown) {
+    pub(super) fn offer_once(&mut self, slot: RecordSlot, shown: &Shown) {
         let (id, is_package) = (self.new_parcel(shown), shown.record.kind().is_by_courier());
+        self.effects.extend(self.resent.insert(slot, id).map(Effect::Forget));
         self.effects.push_back(Effect::Resend { id, contents: shown.contents(), is_package });
     }
 

@@ -310,7 +310,7 @@ impl Records {
 
     /// Forgets a record, and deletes it in the background. `record` is its contents, if readable.
     pub(super) fn remove(&mut self, slot: RecordSlot, record: Option<&Record>) {
-        self.cache.release(self.catalog.rank(slot));
+        self.cache.release_ended(self.catalog.rank(slot));
         self.shared.end_loans(slot);
         self.catalog.remove(slot, record).keys().for_each(|key| self.store.delete_later(key));
     }

@@ -9,6 +9,7 @@ use super::context::Context;
 use super::reconciler::Reconciler;
 use super::record::RecordKind;
 use super::records::Records;
+use crate::Saved;
 
 /// Delivery keeps no more for builders on another branch.
 const MAX_RECORDS: usize = 16_384;
@@ -19,42 +20,65 @@ const RECORDS_PER_SLICE: usize = 64;
 pub(super) struct Resending {
     /// The builders have our blocks up to here.
     height: u32,
-    /// Whether `slots` is yet to be filled. After a start, no record is known to be settled before its reconciliation.
-    is_wanted: bool,
+    /// What `slots` is yet to be filled with. After a start, no record is known to be settled before its reconciliation.
+    wanted: Option<Scope>,
     slots: Vec<RecordSlot>,
+}
+
+/// Which records the builders may lack.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    /// They are about to undo those blocks, which gives them back all that confirmed there.
+    Conflicted,
+    All,
+}
+
+impl Saved {
+    /// The builders are about to undo our blocks above this height, which may revive what those have conflicted.
+    pub fn resend_conflicted_above(&mut self, height: u32) {
+        self.schedule.resending.want(height, Scope::Conflicted);
+    }
 }
 
 impl Resending {
     /// Begins again, for builders that have our blocks up to `height`.
     pub(super) fn begin(&mut self, height: u32) {
+        self.want(height, Scope::All);
+    }
+
+    fn want(&mut self, height: u32, scope: Scope) {
         self.height = if self.is_over() { height } else { height.min(self.height) };
-        self.is_wanted = true;
+        self.wanted = self.wanted.max(Some(scope));
     }
 
     /// Takes the rescues that blocks above the height have settled, the best open ones, and then the payments
     /// in those blocks. The newest come first.
-    fn gather(&mut self, Records { catalog, cache, .. }: &Records) {
+    fn gather(&mut self, scope: Scope, Records { catalog, cache, .. }: &Records) {
+        if scope == Scope::Conflicted {
+            let room = MAX_RECORDS.saturating_sub(self.slots.len());
+            return self.slots.extend(catalog.conflicted_above(self.height).take(room));
+        }
         let settled = |kind| catalog.settled_above(kind, self.height).rev();
         let by_courier = |slot| catalog.get(slot).map(|entry| entry.kind.is_by_courier());
         let rescues = settled(RecordKind::Package).chain(cache.slots());
         let slots = (rescues.filter(|slot| by_courier(*slot) == Some(true)))
             .chain(settled(RecordKind::Payment).filter(|slot| by_courier(*slot) == Some(false)));
-        (self.slots, self.is_wanted) = (slots.take(MAX_RECORDS).collect(), false);
+        self.slots = slots.take(MAX_RECORDS).collect();
     }
 
     pub(super) fn is_over(&self) -> bool {
-        !self.is_wanted && self.slots.is_empty()
+        self.wanted.is_none() && self.slots.is_empty()
     }
 
     pub(super) fn run_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
-        if self.is_wanted && !reconciler.work_queue.has_due() {
-            self.gather(&reconciler.records);
+        if let Some(scope) = self.wanted.take_if(|_| !reconciler.work_queue.has_due()) {
+            self.gather(scope, &reconciler.records);
         }
         let disk = DiskAllowance::new(cx.chain);
         for _ in 0..RECORDS_PER_SLICE {
             let Some(slot) = self.slots.pop_if(|_| disk.is_left(cx.chain)) else { return };
             if let Some(shown) = self.lacking(slot, reconciler, cx) {
-                reconciler.records.cache.offer_once(&shown);
+                reconciler.records.cache.offer_once(slot, &shown);
             }
         }
     }

@@ -106,7 +106,7 @@ impl Reconciler {
 
     /// Takes an idle record out of the courier's hands, and stops its ladder.
     pub(super) fn withdraw(&mut self, slot: RecordSlot) {
-        self.records.cache.release(self.records.catalog.rank(slot));
+        self.records.cache.release_ended(self.records.catalog.rank(slot));
         self.records.catalog.update(slot, |entry| {
             entry.told = Told::Nothing;
             if entry.state.settled_height().is_none() {

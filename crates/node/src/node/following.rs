@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, StoreError};
+use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, HeaderId, StoreError};
 use ferro_pool::Listing;
 use ferro_saved::Saved;
 use ferro_sync::blocks::{Blocks, Context};
@@ -28,11 +28,13 @@ pub(super) struct Following {
     review_at: Moment,
     /// The pool's transactions so far, while a block waits to be matched against them.
     listing: Option<Listing>,
+    /// Where the best header's branch leaves the tip's, if it does.
+    fork: Option<HeaderId>,
 }
 
 impl Following {
     pub(super) const NEW: Self =
-        Self { tick_at: Moment::NEVER, review_at: Moment::NEVER, listing: None };
+        Self { tick_at: Moment::NEVER, review_at: Moment::NEVER, listing: None, fork: None };
 }
 
 impl Node {
@@ -141,6 +143,7 @@ impl Node {
         self.with_blocks(|blocks, context| blocks.announce_readiness(vouches, context));
         if self.is_relaying() {
             self.follow_other_sides();
+            self.foresee_reorganization();
         }
         while self.chain.skim(|txs| self.saved.handle_skimmed(txs)) {
             self.with_blocks(Blocks::advance);
@@ -151,6 +154,16 @@ impl Node {
         self.start_chain_jobs();
         if self.chain.needs_tick() || self.chain.is_committing() {
             self.following.tick_at = self.following.tick_at.min(now + TICK);
+        }
+    }
+
+    /// The builders may switch seconds before this node does, and should have at once what that revives.
+    fn foresee_reorganization(&mut self) {
+        let (tree, tip, best) = (self.chain.tree(), self.chain.tip_id(), self.chain.best_header());
+        let fork = (best != tip).then(|| tree.fork(tip, best)).filter(|fork| *fork != tip);
+        let has_others = self.chain.params().builders.len() > usize::from(self.is_builder());
+        if std::mem::replace(&mut self.following.fork, fork) != fork && has_others {
+            fork.inspect(|fork| self.saved.resend_conflicted_above(tree[*fork].height()));
         }
     }
 
