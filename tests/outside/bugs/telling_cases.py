@@ -62,7 +62,7 @@ def the_fee_histogram_follows_a_lighter_witness():
         builder.sendrawtransaction(heavy.hex)
         wait(lambda: vbytes() == heavy.vsize, "the heavy twin")
         relay.accept(light)
-        wait(lambda: relay.getrawtransaction(light.txid) == light.hex, "the swap")
+        wait(lambda: builder.getrawtransaction(light.txid) == light.hex, "the swap")
         promise(happens(lambda: vbytes() == light.vsize, 10), f"it has {vbytes()} vbytes, and the pool {light.vsize}")
 
 
