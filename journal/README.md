@@ -184,7 +184,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Three checks of what one node saves](armings-twins-and-methods.md) | Armings in the model of one node, twins that must agree, and a test of every changing method. |
 | [Carrying what has confirmed](carrying-what-has-confirmed.md) | How a confirmed package reaches builders on another branch without a courier. |
 | [The dearest calls of strangers and readers](dearest-calls.md) | The memory and time that each method can take, for one caller and for a crowd. |
-| [Ordering a backup against the calls since a loss](forks.md) | A call that was made after a loss is later than all of the backup. |
+| [One stamp, and its ceiling](one-stamp.md) | Every call is stamped above all that its node has met, and the highest stamp outlasts the store. |
 | [A property of ladders that meet](ladder-crowds.md) | A property of several ladders that meet, and what it allows. |
 | [Searches](searches.md) | The last resort of a node whose outbound links lead to no builder. |
 | [Advice in a builder's refusal](advice.md) | A builder's refusal prices a ladder's rung. |
@@ -245,6 +245,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Gateway](gateway.md) | Copies on several nodes with no state and no election: count the disks, compare digests, bracket each read. | [One log](one-log.md) and [the router](router.md). |
 | [Checking the gateway](gateway-check.md) | Real gateways against a model: superseding is not transitive, and one source is not a refill. | [Linearizability](linearizability.md). |
 | [Stamps](stamps.md) | What a node holds depends on which changes it has had, not on their order. A bump is one write, and an abandonment is a record. | [Entries](entries.md). Stamps still order imports. |
+| [Ordering a backup against the calls since a loss](forks.md) | A call that was made after a loss is later than all of the backup. | [One stamp](one-stamp.md) |
 | [Store](saved-store.md) | redb, though fjall is faster, because of how each fails. | [Segments](saved-segments.md). |
 | [Log](saved-log.md) | A short log in front of redb makes a commit one page and one sync. | [Segments](saved-segments.md). |
 | [Long runs](long-runs.md) | Why memory kept growing for an hour. Confirmed records are packed by block; waiting ones stay in memory. | [One look](saved-convergence.md). |

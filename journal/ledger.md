@@ -1,6 +1,6 @@
 # A ledger of facts
 
-**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** The first of seven stages is built: the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
+**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** Two of seven stages are built. The second is [one stamp for every call](one-stamp.md). The first is the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
 
 ## The problem
 
@@ -63,10 +63,10 @@ It reads a store's records and rows as facts, without their flags. A wanted reco
 | [An abandoned record hides a beaten ancestor](bugs/abandoned-record-hides-a-beaten-ancestor.md) | A bug of the node, fixed. It was the cause of those 16. |
 | [A rival makes a wanted parent beaten](bugs/rival-makes-a-wanted-parent-beaten.md) | A bug of the node, fixed but for [one form](bugs/rival-makes-an-abandoned-parent-beaten.md). It took 90,000 steps of fresh seeds. |
 | [A repeat after a loss ends a restored bump](bugs/repeat-after-a-loss-ends-a-restored-bump.md) | A bug of the node, open until stage 5. |
-| Under a wrong clock, a disarming can have a lower stamp than the firing before it | The node is right, and its stamps are not. So the audit does not ask whether a fired record was disarmed. |
-| Two bumps of one record can have the same stamp | The same. It does not ask which of them left a remainder. |
-| A group's lost entries come before the resumed group's, whatever the stamps | The same. One story runs without it. |
-| A restore raises stamps, so that a call seems to repeat itself | The audit follows those. |
+| Under a wrong clock, a disarming can have a lower stamp than the firing before it | Cured by stage 2. But a record keeps only its last firing, so until stage 4 the audit does not ask whether it was disarmed. |
+| Two bumps of one record can have the same stamp | Cured by stage 2. |
+| A group's lost entries come before the resumed group's, whatever the stamps | The node is right, and its stamps are not. One story runs without it. |
+| A restore raises stamps, so that a call seems to repeat itself | Cured by stage 2. |
 | A fired record stays beside the row of its next arming | The ledger would have one awake call. Both come to the same. |
 
 Those five are the work of stages 2 and 4, and no new rules. The lost entries show that a ceiling beside each member's key is not enough: a resumed group never saw the stamps that it lost. That becomes part of the limit on wrong clocks.
@@ -125,7 +125,6 @@ Each lands alone, passes every case, and leaves less code than it found. Run the
 
 | Stage | Needs | What to do | What goes |
 |---|---|---|---|
-| 2. One stamp | | `Sequencer::timestamp` rises above every stamp of the catalog, the table and any import. A ceiling ten seconds ahead goes in the file beside the key, and a start begins above it. Rows and firings take their stamps from it too. | `lifting`, `fork`, `rise_above_kin`, `watch/{lifting, ties, order}`, `first_index`, the second test of stamps in `may_be_meant_for`, and the audit's `follow_lifts`, `has_tie` and blindness to disarmings |
 | 3. Call ids | The format | A retry that finds its id succeeds. Any other call is void if it has not seen an acknowledged call among its kin. | `Lateness`, `knew_arming_of`, `awaits_first_call`, `is_in_doubt` |
 | 4. Armed records are facts | 2 | A firing writes a few dozen bytes, and moves the call from the small index to the catalog. | `disarming`, `misfirings`, `member/firings`, the fired copies |
 | 5. Endings are derived | 2 | Every way in calls `Ledger::add`. The catalog has an entry for each part, and standings are cached with the last serial that they cover. Keep `telling_coins`, or a loop of bumps is quadratic. | `Survey`, `supersede`, `remainder`, `survivors`, `beaten`, `calls/salvage`, and the audit |

@@ -31,3 +31,7 @@ A model review's model showed that three simpler cures still lose packages: refu
 Format 6: nine bytes more in a record, and 17 for each writer once there are several, up to 256. Beyond that the lowest ticks are forgotten, which can only keep a package. Memory has 24 bytes more for each record.
 A call about a package that another writer has touched takes one more round trip. While a node is being refilled, or if `copies` is no majority, an acknowledgement waits for more nodes than `copies`, by at most `patience_ms`. A bump that [cannot have seen](unseen-package-stays-open.md) a package no longer ends it, where right clocks did.
 Callers that send only `Ferro-Stamp`, such as older gateways, still trust their clocks among themselves.
+
+## Since then
+
+A group has one log, and a node [one source of stamps](../one-stamp.md). Only the calls of two stores that have not seen each other still go by their clocks.

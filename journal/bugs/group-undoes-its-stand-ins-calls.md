@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** the attempt to break the fixes of restores and groups
 - **Cases:** `group_keeps_what_was_armed_at_its_stand_in`, `group_and_its_stand_in_keep_the_order_of_their_calls`
-- **Tests:** `group_keeps_what_was_armed_at_its_stand_in`, `group_and_its_stand_in_keep_the_order_of_their_calls`, `a_group_s_calls_follow_every_other_store_but_its_stand_in`
+- **Tests:** `group_keeps_what_was_armed_at_its_stand_in`, `group_and_its_stand_in_keep_the_order_of_their_calls`
 
 ## How it showed
 
@@ -30,3 +30,7 @@ Two simpler rules were weighed by reading. With stamps alone, a stand-in whose c
 ## What is left
 
 If the clocks disagreed by more than the time between two related calls, and the stamps have passed by the merge, those two can take the wrong order. A node that never had the group's backup is no stand-in, and all of the group's calls follow its own, as at 5c6418f6.
+
+## Since then
+
+[Stamps alone](../one-stamp.md) now decide, for every other store. The group's calls follow those of a stand-in with a fast clock only from the merge on, so the manual says to merge before wallets return.

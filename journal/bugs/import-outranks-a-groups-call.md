@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a comparison of the specification with that of 5c6418f6
-- **Cases:** `group_keeps_its_abandonment_against_an_import_with_a_later_stamp`
-- **Tests:** `in_a_group_every_call_is_later_than_an_import_from_elsewhere`, `a_group_s_calls_follow_every_other_store_but_its_stand_in`, `group_keeps_its_abandonment_against_an_import_with_a_later_stamp`
+- **Cases:** `group_orders_its_abandonment_and_an_import_by_their_stamps`
+- **Tests:** `a_group_orders_an_import_from_elsewhere_by_its_stamp`, `group_orders_its_abandonment_and_an_import_by_their_stamps`
 
 ## How it showed
 
@@ -22,3 +22,7 @@ All of a group's calls are [lifted](../forks.md) above such an import. Only the 
 ## Cost
 
 At first that also [undid the calls at a node that had stood in for the group](group-undoes-its-stand-ins-calls.md).
+
+## Since then
+
+That promise was withdrawn with [the lifts](../one-stamp.md). An import from another store now goes by its stamp, and the tests hold a group to that in both directions.

@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** the independent test of backups and restores
 - **Cases:** `restore_after_a_loss_keeps_what_was_armed_since`, `merge_into_a_group_keeps_what_was_armed_there`
-- **Tests:** `calls_after_a_loss_follow_a_backup_whose_clock_was_fast`, `a_channel_s_tombstone_spares_the_firing_of_a_later_arming`, `a_fork_is_never_below_a_call_that_the_backup_may_have_known`, `restore_keeps_later_calls_although_the_fast_stamps_have_passed`, `an_arming_and_a_bump_keep_their_order_across_a_fork`, `every_change_outlasts_a_restore_from_either_side_of_a_fork`
+- **Tests:** `calls_after_a_loss_follow_a_backup_whose_clock_was_fast`, `a_channel_s_tombstone_spares_the_firing_of_a_later_arming`, `every_call_follows_all_that_its_node_has_met_even_if_the_store_has_lost_that`, `restore_keeps_later_calls_although_the_fast_stamps_have_passed`, `an_arming_and_a_bump_keep_their_order_across_a_fork`, `every_change_outlasts_a_restore_from_either_side_of_a_fork`
 
 ## How it showed
 
@@ -22,3 +22,5 @@ A call that was made here after [the fork](../forks.md) is later than all of the
 ## Cost
 
 Within `ferro data 2`, an imported row has one more bit, and a lone node's imported record two more bytes. An import reads each related record that is after the fork. Neither was measured. [The design](../forks.md#what-is-left) lists where stamps still decide.
+
+Forks and lifts have since given way to [one stamp and its ceiling](../one-stamp.md).

@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** a reading of the restore
 - **Cases:** `second_restore_keeps_what_was_armed_since_the_loss`
-- **Tests:** `a_second_restore_finds_the_fork_of_the_first`, `a_second_loss_is_a_fork_too`, `second_restore_keeps_what_was_armed_since_the_loss`
+- **Tests:** `restores_leave_what_one_node_would_hold`, `second_restore_keeps_what_was_armed_since_the_loss`
 
 ## How it showed
 
@@ -22,3 +22,5 @@ A restore notes its fork among the runs. A loss that has yet to be made good cou
 ## Cost
 
 One more entry in the list of runs for each restore.
+
+With [one stamp and its ceiling](../one-stamp.md), a restore no longer looks for a fork.

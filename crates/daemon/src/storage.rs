@@ -1,5 +1,6 @@
 //! The data directory, as the main loop uses it.
 
+mod ceiling;
 mod format;
 mod identity;
 mod runs;
@@ -9,15 +10,18 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use ferro_chain::HeaderId;
 use ferro_node::{
-    Disk, Incomplete, Input, Loss, Node, SALVAGE_MARK, SavedReader, StorageError, StoreId, Write,
+    Disk, Incomplete, Input, Loss, Node, SALVAGE_MARK, SavedReader, StorageError, StoreId,
+    Timestamp, Write,
 };
 use ferro_store::{DataDir, DiskChainStore, Salvaged, SavedError, SavedStore};
 use ferro_wire::Contact;
 use rustix::process::geteuid;
 
+use self::ceiling::Ceiling;
 use self::format::Format;
 pub(crate) use self::identity::Identity;
 pub use self::runs::Reach;
@@ -38,6 +42,7 @@ pub(crate) struct Storage {
     saved: SavedStore,
     identity: Arc<Identity>,
     format: Arc<Format>,
+    ceiling: Arc<Ceiling>,
     dir: Arc<DataDir>,
     /// Only a builder has one.
     height_note: Option<Arc<HeightNote>>,
@@ -76,7 +81,7 @@ impl Storage {
     /// `had_records`, since it asks the others.
     pub(crate) fn open(
         path: &Path,
-        had_records: Option<Fact>,
+        (had_records, ceiling): (Option<Fact>, Ceiling),
         may_prune: bool,
         node: NodeHandle,
     ) -> Result<(Self, Disk), StartError> {
@@ -89,6 +94,7 @@ impl Storage {
         let records = Arc::new(Records {
             reader: saved.reader(),
             spares: saved.spares().to_vec(),
+            ceiling: ceiling.at_start(SystemTime::now()),
             id: identity.id(),
             incomplete: identity.incomplete(),
         });
@@ -100,7 +106,7 @@ impl Storage {
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
         let is_new_network = dir.recall(NEW_NETWORK_FILE).is_some();
         Ok((
-            Self { saved, identity, format, dir, height_note: None },
+            Self { saved, identity, format, ceiling: Arc::new(ceiling), dir, height_note: None },
             Disk {
                 chain,
                 saved: records,
@@ -127,6 +133,8 @@ impl Storage {
         if has_records {
             self.identity.note_records();
         }
+        // An earlier release kept none.
+        self.ceiling.raise(node.highest_stamp());
         Ok(())
     }
 
@@ -165,9 +173,10 @@ impl Storage {
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
         let (identity, reader) = (self.identity.clone(), self.saved.reader());
-        let format = self.format.clone();
+        let (format, ceiling) = (self.format.clone(), self.ceiling.clone());
         let done = move |result: Result<(), SavedError>| {
             _ = format.raise();
+            ceiling.raise(write.ceiling);
             identity.advance(reader.position());
             if result.is_ok() {
                 identity.note_records();
@@ -225,6 +234,7 @@ pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
 struct Records {
     reader: ferro_store::SavedReader,
     spares: Vec<(u64, Vec<u8>)>,
+    ceiling: Timestamp,
     id: StoreId,
     incomplete: Option<Incomplete>,
 }
@@ -252,6 +262,10 @@ impl SavedReader for Records {
 
     fn position(&self) -> u64 {
         self.reader.position()
+    }
+
+    fn ceiling(&self) -> Timestamp {
+        self.ceiling
     }
 
     fn id(&self) -> StoreId {
@@ -291,10 +305,15 @@ mod tests {
 
     use super::*;
 
+    fn open(path: &Path) -> (Storage, Disk) {
+        let beside_key = (None, Ceiling::at(path.join("ceiling")));
+        Storage::open(path, beside_key, false, NodeHandle::new().0).unwrap()
+    }
+
     #[test]
     fn the_lock_outlasts_the_storage_since_a_job_may_still_write() {
         let dir = tempfile::tempdir().unwrap();
-        let (storage, _disk) = Storage::open(dir.path(), None, false, NodeHandle::new().0).unwrap();
+        let (storage, _disk) = open(dir.path());
         drop(storage);
         assert!(matches!(DataDir::lock(dir.path()), Err(LockError::InUse(_))));
     }
@@ -356,7 +375,7 @@ mod tests {
         let saved = dir.path().join("saved");
         fs::create_dir(&saved).unwrap();
         fs::set_permissions(&saved, Permissions::from_mode(0o755)).unwrap();
-        Storage::open(dir.path(), None, false, NodeHandle::new().0).unwrap();
+        open(dir.path());
         let files = fs::read_dir(&saved).unwrap().map(|entry| entry.unwrap().path());
         for path in files.chain([saved]) {
             assert_eq!(path.metadata().unwrap().mode() & 0o077, 0, "{path:?}");

@@ -139,7 +139,7 @@ impl Saved {
             let Some((_, Batch { is_halted, behind, .. })) = over else { continue };
             is_halted.then(|| self.calls.halt_batch(id));
             for (id, request, sequence) in behind {
-                self.enter(id, request, sequence, cx);
+                self.handle_request(id, request, sequence, cx);
             }
         }
     }
@@ -204,12 +204,6 @@ impl Saved {
             call.sequence.is_free = true;
             for (txid, premise) in txids {
                 call.sequence.premise = premise.map(Box::new);
-                call.sequence.least_stamp = match call.is_of_channel {
-                    true => watcher.stamp_after_all(),
-                    false => {
-                        watcher.stamp_for(&Request::Abandon(txid), &reconciler.records.store, cx)
-                    }
-                };
                 calls.handle_request(
                     id,
                     Request::Abandon(txid),

@@ -9,10 +9,9 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `seen`, `reached`, `record`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `stamps`, `seen`, `reached`, `record`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
-//! | `fork` | Which calls came after a backup. |
 //! | `shared` | The large undone ancestors, once for all records. |
 //! | `records`, `repeats`, `siblings` | Those, in step; which calls repeat them; and who pays for a parent that is kept out. |
 //! | `bulky`, `work_queue`, `scanner`, `rechecker` | Who is due to be reconciled: by blockers, by blocks, and in turn. |
@@ -27,7 +26,6 @@
 //! | `calls` | Submitting, abandoning and importing. |
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
 //! | `membership`, `divergence`, `watching`, `misfirings` | What a group's log tells its member, and what is asked of the watcher. |
-//! | `lifting` | The imports that wait for later calls to get higher stamps. |
 //! | `audit` | Holds all those endings to the ledger's rules. Only tests have it. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
@@ -48,12 +46,10 @@ mod disk;
 mod divergence;
 mod ending;
 mod event;
-mod fork;
 mod held_events;
 mod held_queries;
 mod index;
 mod ladder;
-mod lifting;
 mod limits;
 mod listing;
 mod loader;
@@ -83,6 +79,7 @@ mod settings;
 mod shared;
 mod siblings;
 mod snapshot;
+mod stamps;
 mod startup_index;
 mod status;
 mod storage;
@@ -131,7 +128,6 @@ pub use held_queries::StatusQuery;
 pub use ladder::base::HeardHeights;
 pub use ladder::goal::Goal;
 pub use ladder::vetting::BadLadder;
-use lifting::Lifting;
 pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
@@ -139,12 +135,13 @@ use misfirings::Misfirings;
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};
 pub use record::Submitter;
-pub use record::{PackageId, RecordKind, Timestamp};
+pub use record::{PackageId, RecordKind};
 use records::Records;
 pub use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
 pub use snapshot::Snapshot;
+pub use stamps::Timestamp;
 pub use startup_index::SALVAGE_MARK;
 use startup_index::StartupIndex;
 pub use status::LocalStatus;
@@ -170,7 +167,6 @@ pub struct Saved {
     watcher: Watcher,
     disarming: Disarming,
     misfirings: Misfirings,
-    lifting: Lifting,
 }
 
 impl Saved {
@@ -220,7 +216,6 @@ impl Saved {
             watcher,
             disarming,
             misfirings: Misfirings::default(),
-            lifting: Lifting::default(),
         })
     }
 
@@ -232,15 +227,13 @@ impl Saved {
         sequence: Sequence,
         cx: &mut Context<'_>,
     ) {
-        self.enter_or_hold(id, (request, sequence), cx);
-    }
-
-    fn enter(&mut self, id: CallId, request: Request, sequence: Sequence, cx: &mut Context<'_>) {
+        if let Request::Import(import) = &request {
+            self.reconciler.records.store.stamps.follow_import(import.body.record.timestamp);
+        }
         if sequence.submitter == Submitter::Stranger {
             return self.enter_as_stranger(id, request, sequence, cx);
         }
-        let least_stamp = self.watcher.stamp_for(&request, &self.reconciler.records.store, cx);
-        self.disarm_or_enter(id, (request, Sequence { least_stamp, ..sequence }), cx);
+        self.disarm_or_enter(id, (request, sequence), cx);
     }
 
     /// Saves an ancestor that the next imports will need.
@@ -345,7 +338,6 @@ impl Saved {
             self.calls.handle_timeout(&mut self.reconciler, cx);
         }
         self.advance_disarming(cx);
-        self.advance_lifting(cx);
         self.advance_anteroom(cx);
         self.end_misfirings(cx);
         self.watcher.handle_timeout(&mut self.calls, &mut self.reconciler, cx);
@@ -365,7 +357,7 @@ impl Saved {
         let writes_at = writes_at.min(self.held_events.poll_timeout());
         let writes_at =
             writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
-        let writes_at = writes_at.min(self.misfirings.poll_timeout()).min(self.poll_lifting());
+        let writes_at = writes_at.min(self.misfirings.poll_timeout());
         let writes_at = writes_at.min(self.anteroom.poll_timeout());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
             &self.reconciler,
@@ -396,14 +388,9 @@ impl Saved {
         std::iter::from_fn(|| self.calls.poll_reply())
             .inspect(|(id, _)| self.anteroom.handle_reply(*id))
             .chain(self.watcher.drain_replies())
-            .filter_map(|reply| self.lifting.pass_on(reply))
             .filter_map(|reply| self.misfirings.pass_on(self.disarming.pass_on(reply)?))
             .for_each(|(id, reply)| push(Output::Reply(id, reply)));
-        let replies = self.misfirings.drain_replies().chain(self.lifting.drain_replies());
-        replies.for_each(|(id, reply)| push(Output::Reply(id, reply)));
-        if self.lifting.is_idle() {
-            self.calls.floor = Timestamp::default();
-        }
+        self.misfirings.drain_replies().for_each(|(id, reply)| push(Output::Reply(id, reply)));
     }
 
     /// The next thing that gossip or delivery is to do.
@@ -481,6 +468,11 @@ impl Saved {
     /// A number that every change of the records raises.
     pub fn position(&self) -> u64 {
         self.reconciler.records.store.reader().position()
+    }
+
+    /// No record, row or call has had a higher stamp.
+    pub fn highest_stamp(&self) -> Timestamp {
+        self.reconciler.records.store.stamps.highest()
     }
 
     /// How many records there are, by state.

@@ -11,8 +11,9 @@ use ferro_group::Restraint;
 
 use super::catalog::{Entry, RecordSlot};
 use super::disk::format::Serial;
+use super::record::PackageId;
 use super::record::Record;
-use super::record::{PackageId, Timestamp};
+use super::stamps::Timestamp;
 
 /// A reorganization can give every record ancestors at once. Each member finds those by itself too.
 const MAX_ANCESTOR_BYTES: usize = 16 << 20;

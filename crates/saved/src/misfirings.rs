@@ -10,7 +10,6 @@ use ferro_chain::OutPoint;
 use ferro_wire::Moment;
 
 use super::disk::format::{Body, RecordState};
-use super::fork::Fork;
 use super::record::Fuse;
 use super::watch::{WatchChange, after_some_effect};
 use super::{Context, Import, ImportOutcome, Request, Saved, Sequence, Timestamp};
@@ -27,7 +26,6 @@ pub(super) struct Misfirings {
 
 struct Call {
     channels: Vec<(OutPoint, Timestamp)>,
-    fork: Fork,
     /// Once the rows have gone, their reply or else the first failure.
     reply: Option<Reply>,
     unanswered: usize,
@@ -37,7 +35,7 @@ impl Misfirings {
     pub fn begin(&mut self, id: CallId, change: &WatchChange) {
         let channels = Vec::from_iter(change.imported_channels());
         if !channels.is_empty() {
-            self.calls.insert(id, Call { channels, fork: change.fork, reply: None, unanswered: 0 });
+            self.calls.insert(id, Call { channels, reply: None, unanswered: 0 });
         }
     }
 
@@ -95,17 +93,14 @@ impl Saved {
         let (records, mut copies) = (&self.reconciler.records, Vec::new());
         for &(funding, stamp) in &call.channels {
             let fired = records.catalog.find(Fuse::channel(funding)).filter(|it| it.1.is_wanted());
-            let fork = call.fork.index_for(stamp, &records.catalog, cx.clock);
             for slot in BTreeSet::from_iter(fired.map(|(slot, _)| slot)) {
                 let Body { mut record, confirmed_ancestors, .. } = records.read(slot)?;
-                let is_armed_before = record.fuse.as_ref().is_some_and(|fuse| {
-                    fuse.funding == Some(funding)
-                        && fuse.armed_at <= stamp
-                        && fuse.call_index <= fork
-                });
-                let firing = record.after.map_or(records.catalog[slot].index(), |after| after + 1);
+                let is_armed_before = record
+                    .fuse
+                    .as_ref()
+                    .is_some_and(|fuse| fuse.funding == Some(funding) && fuse.armed_at <= stamp);
                 if is_armed_before
-                    && (record.timestamp > stamp || firing > fork)
+                    && record.timestamp > stamp
                     && records.catalog.is_made_here(&records.catalog[slot])
                     && !record.fuse.as_ref().is_some_and(|fuse| fuse.is_judged)
                     && !self.watcher.has_disarmed(funding, stamp, &records.store)?
@@ -115,7 +110,6 @@ impl Saved {
                     copies.push(Import {
                         body: Body::new(record, confirmed_ancestors),
                         record_state: RecordState { is_abandoned: true, ..state },
-                        fork: Fork::NONE,
                     });
                 }
             }

@@ -6,7 +6,6 @@ use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::blockers::Subject;
-use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
 use smallvec::{SmallVec, smallvec};
 
@@ -14,6 +13,7 @@ use super::disk::sightings::Sightings;
 use super::ladder::goal::Goal;
 use super::reached::Reached;
 use super::seen::Seen;
+use super::stamps::Timestamp;
 
 /// Every review may try every rung. Sixty-four that each pay half as much again span all the coins.
 pub(super) const MAX_RUNGS: usize = 64;
@@ -21,11 +21,6 @@ pub(super) const MAX_RUNGS: usize = 64;
 /// Names a package, a ladder or an abandonment in the same way on every node. A repeat has the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PackageId(pub u64);
-
-/// When a call was made, in microseconds since 1970, or just after the timestamps of the related records if
-/// those are higher.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Timestamp(pub u64);
 
 /// Which call made a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,8 +54,6 @@ pub(super) struct Record {
     pub(super) timestamp: Timestamp,
     /// If it repeats a record that was still wanted, when that was first asked for. Otherwise 0.
     pub(super) repeats_since: Timestamp,
-    /// The index of that first call, if it was made to this node or its group. Otherwise 0.
-    pub(super) first_index: u64,
     /// Only one from an earlier release has this.
     pub(super) seen: Option<Seen>,
     /// In a group, the last entry of the log that its call knew of.
@@ -207,16 +200,6 @@ impl Terms {
     }
 }
 
-impl Timestamp {
-    pub(super) fn at(clock: Clock) -> Self {
-        Self(clock.unix_ms * 1_000)
-    }
-
-    pub(super) fn next(self) -> Self {
-        Self(self.0.saturating_add(1))
-    }
-}
-
 impl RecordKind {
     /// A stable name.
     pub fn as_str(self) -> &'static str {
@@ -240,7 +223,6 @@ impl Record {
         Self {
             timestamp,
             repeats_since: Timestamp(0),
-            first_index: 0,
             seen: None,
             after: None,
             lost_after: 0,

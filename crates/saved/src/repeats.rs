@@ -17,10 +17,8 @@ impl Records {
         copies.retain(|(slot, copy)| {
             self.is_repeatable(*slot, copy) && (is_parked || !self.catalog[*slot].is_in_doubt)
         });
-        match copies.into_iter().min_by_key(|(_, copy)| copy.first_called_at()) {
-            Some((slot, copy)) => record.repeat((&self.catalog[slot], &copy), &self.catalog),
-            None => (record.repeats_since, record.first_index) = Default::default(),
-        }
+        record.repeats_since =
+            copies.iter().map(|(_, copy)| copy.first_called_at()).min().unwrap_or_default();
         Ok(())
     }
 

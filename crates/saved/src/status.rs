@@ -14,8 +14,9 @@ use super::catalog::{Entry, State, Told};
 use super::chain_status::RungOutlook;
 use super::context::Context;
 use super::reconciler::{Judged, Reconciler};
-use super::record::{RecordKind, Timestamp};
+use super::record::RecordKind;
 use super::siblings::{may_be_kept_out, paying_siblings};
+use super::stamps::Timestamp;
 use crate::StorageError;
 
 /// Where a saved package stands, at one moment of the pool and the chain.

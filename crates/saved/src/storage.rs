@@ -1,5 +1,7 @@
 //! What the node asks of the disk that holds its saved packages.
 
+use crate::Timestamp;
+
 /// Ties the disk's answer to its [`Write`]. The node chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub u64);
@@ -18,6 +20,8 @@ pub struct Write {
     pub ladders: u64,
     /// Whether a wallet ends something by it, which a full disk should not prevent.
     pub is_ending: bool,
+    /// The highest stamp so far. The [ceiling](crate::SavedReader::ceiling) must have it before the write is done.
+    pub ceiling: Timestamp,
 }
 
 /// Why a [`Write`] or a read of saved records failed, in words for the operator.

@@ -5,8 +5,8 @@ use ferro_chain::{Tx, Txid};
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::disk::format::{Body, ORDERED_VERSION, RecordState};
-use super::fork::Fork;
 use super::limits::{self, Excess};
+use super::stamps::Timestamp;
 
 const CHECKSUM_BYTES: usize = 8;
 
@@ -32,7 +32,6 @@ pub struct Export {
 pub struct Import {
     pub(super) body: Body,
     pub(super) record_state: RecordState,
-    pub(super) fork: Fork,
 }
 
 /// An undone ancestor that moves by itself, ahead of the records whose families fit in none.
@@ -45,7 +44,7 @@ impl Export {
         record_state: RecordState,
         ancestors: Vec<Txid>,
     ) -> Self {
-        (record.is_imported, record.first_index) = (false, 0);
+        record.is_imported = false;
         let txids = record.txids(record_state.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (is_remainder, beaten) = (record.is_remainder, record.beaten.to_vec());
@@ -59,6 +58,14 @@ impl Export {
 impl Import {
     /// Reads the bytes of an [`Export`].
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
+        let import = Self::read(bytes)?;
+        let record = &import.body.record;
+        let leaves_room = record.timestamp.max(record.called_at()) <= Timestamp::MAX_IMPORTED;
+        leaves_room.then_some(import).ok_or(WireError::Invalid("stamp"))
+    }
+
+    /// The same, with any stamp.
+    pub(super) fn read(bytes: &[u8]) -> Result<Self, WireError> {
         let bytes = checked(bytes)?;
         let mut reader = Reader::new(bytes);
         let len = reader.varint()?;
@@ -74,22 +81,8 @@ impl Import {
         // A block template must never rest on another node's word.
         record.is_verified = false;
         // That was an index in another log, or in none.
-        (record.after, record.lost_after, record.first_index) = (None, 0, 0);
-        Ok(Self {
-            body: Body::new(record, confirmed_ancestors),
-            record_state,
-            fork: Fork::default(),
-        })
-    }
-
-    /// Says that this node's calls with a higher index came after the backup.
-    pub fn forked_at(self, index: Option<u64>) -> Self {
-        Self { fork: index.map_or(Fork::Unknown, Fork::At), ..self }
-    }
-
-    /// Says whether some of those calls may have come before it after all.
-    pub fn overlapping(self, overlap: bool) -> Self {
-        Self { fork: self.fork.loosened(overlap), ..self }
+        (record.after, record.lost_after) = (None, 0);
+        Ok(Self { body: Body::new(record, confirmed_ancestors), record_state })
     }
 }
 

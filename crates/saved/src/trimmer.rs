@@ -8,10 +8,11 @@ use ferro_wire::{Clock, Moment};
 
 use super::catalog::Catalog;
 use super::reconciler::Reconciler;
-use super::record::{Submitter, Timestamp};
+use super::record::Submitter;
+use super::stamps::Timestamp;
 
 /// No router's call is on its way for longer than this minute.
-const KEPT_US: u64 = 60_000_000;
+const KEPT: Duration = Duration::from_secs(60);
 const SLOTS_PER_SLICE: usize = 4_096;
 /// Each costs a read of the disk.
 const RECORDS_PER_SLICE: usize = 32;
@@ -22,11 +23,15 @@ pub(super) struct Trimmer {
     quota_bytes: u64,
     next_slot: usize,
     next_at: Moment,
+    /// The highest stamp at a moment that is [`KEPT`] ago or more, and the same for a later moment.
+    old: Timestamp,
+    ageing: (Moment, Timestamp),
 }
 
 impl Trimmer {
     pub(super) fn new(quota_bytes: u64) -> Self {
-        Self { quota_bytes, next_slot: 0, next_at: Moment::START }
+        let (old, ageing) = Default::default();
+        Self { quota_bytes, next_slot: 0, next_at: Moment::START, old, ageing }
     }
 
     pub(super) fn poll_timeout(&self, catalog: &Catalog) -> Moment {
@@ -34,6 +39,13 @@ impl Trimmer {
     }
 
     pub(super) fn run_slice(&mut self, reconciler: &mut Reconciler, clock: Clock) {
+        if self.ageing.0 <= clock.now {
+            let next = (clock.now + KEPT, reconciler.records.store.stamps.highest());
+            self.old = std::mem::replace(&mut self.ageing, next).1;
+        }
+        // A stamp may be ahead of the clock that gave it, but is never behind that.
+        let old =
+            self.old.0.max(Timestamp::at(clock).0.saturating_sub(KEPT.as_micros() as u64 + 1));
         let (end, mut count) = (self.next_slot + SLOTS_PER_SLICE, 0);
         while self.poll_timeout(&reconciler.records.catalog) <= clock.now
             && self.next_slot < end
@@ -44,7 +56,7 @@ impl Trimmer {
                 !entry.is_wanted()
                     && entry.submitter == Submitter::Wallet
                     && catalog.is_committed(entry)
-                    && entry.timestamp.0.abs_diff(Timestamp::at(clock).0) > KEPT_US
+                    && entry.timestamp.0 <= old
             });
             self.next_slot += 1;
             if self.next_slot >= catalog.slot_count() {

@@ -19,9 +19,8 @@ impl Saved {
 
     /// Takes a call that watches, arms or ceases to.
     pub fn handle_watch(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
-        if change.is_import() {
-            return self.lifting.hold_rows(id, change, routing);
-        }
+        self.reconciler.records.store.stamps.follow_import(change.highest_stamp());
+        self.misfirings.begin(id, &change);
         if change.is_of_channel() {
             self.disarming.begin(id, None, Sequence { routing, ..Sequence::default() });
         }

@@ -32,16 +32,19 @@ def restore_ends_a_package_whose_bump_was_armed_since():
 
 
 @case
-def group_keeps_its_abandonment_against_an_import_with_a_later_stamp():
+def group_orders_its_abandonment_and_an_import_by_their_stamps():
     with Net(relays=4) as (builder, other, *members):
         pair(builder, other)
         start_group(builder, members)
         gateway = gateway_for(members)
+        other.accept(PAYMENT)
         gateway.accept(PAYMENT)
         gateway.abandonpackage(PAYMENT.txid)
-        other.accept(PAYMENT)
         gateway.importpackage(other.listpackages()["packages"][0])
         promise(state(gateway, PAYMENT) == -5, f"the abandoned payment is {state(gateway, PAYMENT)}")
+        other.accept(PAYMENT)
+        gateway.importpackage(other.listpackages()["packages"][0])
+        promise(state(gateway, PAYMENT) == "pooled", f"the payment that was sent again is {state(gateway, PAYMENT)}")
 
 
 @case

@@ -66,6 +66,8 @@ def group_and_its_stand_in_keep_the_order_of_their_calls():
             spare.stop()
             [it.again() for it in members]
             wait(lambda: all(map(is_healthy, [*members, gateway])), "the return")  # noqa: B023
+            if ahead_s:  # Then the group's calls follow the stand-in's only once it has seen those.
+                done(packages(gateway, "restore", back, "--merge"))
             gateway.abandonpackage(resent.txid)
             gateway.abandonarmed(point(2))
             done(packages(gateway, "restore", back, "--merge"))

@@ -13,8 +13,6 @@ use super::plan::not_written;
 use super::reply::on_worker;
 use crate::storage::{Identity, Reach};
 
-/// Added to the name of a run, it names the position at which that run began.
-const FORK_OFFSET: u64 = 1 << 10;
 /// Added to the name of a former group's run, it names the position of a backup that its members have been given since.
 const FORMER_OFFSET: u64 = 1 << 9;
 
@@ -64,43 +62,6 @@ impl Origin {
             && self.reaches().any(covers)
     }
 
-    /// The position up to which this store's calls may have come before those of `backup`. The others came after
-    /// them all. `None` if their runs do not tell.
-    pub fn fork_from(&self, backup: &Self) -> Option<u64> {
-        let shared = self.own_reaches().filter(|own| !own.is_lost() && backup.names(own.run));
-        let shared = Vec::from_iter(shared);
-        // A store that has had a backup of a lone node may have stood in for it at any time.
-        if self.id != backup.id {
-            return (self.members.is_empty() && shared.iter().any(is_named))
-                .then_some(self.position);
-        }
-        // A group would take an import without a fork for another store's.
-        if self.runs.contains(&Reach::FORGOTTEN) || backup.runs.contains(&Reach::FORGOTTEN) {
-            return (!self.members.is_empty()).then_some(self.position);
-        }
-        let [own_loss, its_loss] = [self, backup].map(|it| it.reaches().find(Reach::is_lost));
-        // Of two losses, one that has yet to be made good is the later.
-        let its_loss = its_loss.filter(|_| self.complete || own_loss.is_none());
-        if shared.is_empty() && its_loss.is_some() {
-            return None;
-        }
-        let ends = shared.into_iter().chain(own_loss).chain(its_loss).map(|reach| reach.position);
-        self.earlier_forks(backup).chain(ends.max()).min()
-    }
-
-    /// If `backup` is of a stand-in for this group, the position by which the run had ended whose copy that began with.
-    /// The group's later calls may have come before or after the stand-in's.
-    pub fn copied_to(&self, backup: &Self) -> Option<u64> {
-        // A store notes another's run with no position.
-        let is_copied = |own: &Reach| {
-            is_named(own)
-                && own.position > 0
-                && backup.runs.contains(&Reach { position: 0, ..*own })
-        };
-        let ends = self.reaches().filter(is_copied).map(|own| own.position);
-        ends.max().filter(|_| self.id != backup.id && !self.members.is_empty())
-    }
-
     /// Whether these members have had backups of their former group, and `backup` is later than each of those.
     pub fn has_had_only_older_than(&self, backup: &Self) -> bool {
         let is_older = |had: Reach| {
@@ -115,33 +76,6 @@ impl Origin {
     fn former(&self, note: Reach) -> Option<Reach> {
         let run = note.run.checked_sub(FORMER_OFFSET).filter(|run| self.names(*run))?;
         Some(Reach { run, ..note })
-    }
-
-    /// Those whose positions are not a former group's.
-    fn own_reaches(&self) -> impl Iterator<Item = Reach> {
-        self.reaches().filter(|reach| self.former(*reach).is_none())
-    }
-
-    /// What this store is to note once it has all of its own `backup`.
-    ///
-    /// The runs of that will hide where this store's own had ended. So it also notes the fork, under a name made from
-    /// that of its first run from there on.
-    pub fn note_of(&self, backup: &Self) -> Self {
-        let fork = self.fork_from(backup).filter(|_| self.earlier_forks(backup).next().is_none());
-        let note = fork.and_then(|position| {
-            let own = || self.own_reaches().filter(|own| is_named(own) && !backup.names(own.run));
-            let first = own().filter(|own| own.position > position).min_by_key(|own| own.position);
-            Some(Reach { run: first.or_else(|| own().last())?.run + FORK_OFFSET, position })
-        });
-        Self { runs: note.into_iter().chain(backup.reaches()).collect(), ..backup.clone() }
-    }
-
-    /// Those that were [noted](Self::note_of) before runs that `backup` has not seen.
-    fn earlier_forks(&self, backup: &Self) -> impl Iterator<Item = u64> {
-        let is_unseen = |run| self.names(run) && !backup.names(run);
-        self.reaches()
-            .filter(move |it| it.run.checked_sub(FORK_OFFSET).is_some_and(is_unseen))
-            .map(|it| it.position)
     }
 
     fn names(&self, run: u64) -> bool {
@@ -211,8 +145,6 @@ impl FromArg for Restored {
 mod tests {
     use super::*;
 
-    const LOST: u64 = 2;
-
     fn origin(id: &str, runs: &[(u64, u64)]) -> Origin {
         let runs = Vec::from_iter(runs.iter().map(|&(run, position)| Reach { run, position }));
         Origin { id: id.to_owned(), position: 99, complete: true, runs, members: Vec::new() }
@@ -223,54 +155,6 @@ mod tests {
     }
 
     #[test]
-    fn a_fork_is_never_below_a_call_that_the_backup_may_have_known() {
-        let fork = |own: &[_], backup: &[_]| origin("a", own).fork_from(&origin("a", backup));
-        let (old_disk, backup) = ([(0, 0), (7, 10), (8, 20), (9, 30)], [(0, 0), (7, 15), (6, 40)]);
-        assert_eq!(fork(&old_disk, &backup), Some(10));
-        assert_eq!(fork(&[(7, 10), (0, 0), (9, 30)], &backup), Some(10));
-        assert_eq!(fork(&[(0, 0), (7, 12), (LOST, 50), (9, 60)], &backup), Some(50));
-        // These backups no longer name all the runs that they have had.
-        assert_eq!(fork(&old_disk, &[(LOST, 25), (6, 40)]), None);
-        assert_eq!(fork(&old_disk, &[(0, 0), (LOST, 25), (6, 40)]), Some(25));
-        assert_eq!(fork(&old_disk, &[(Reach::FORGOTTEN.run, 0), (0, 20), (6, 40)]), None);
-
-        let of_other = |backup: &[_]| origin("a", &old_disk).fork_from(&origin("b", backup));
-        assert_eq!(of_other(&[(0, 0), (6, 40)]), None);
-        assert_eq!(of_other(&[(7, 0), (0, 0), (6, 40)]), Some(99));
-    }
-
-    #[test]
-    fn a_second_restore_finds_the_fork_of_the_first() {
-        let [first, second] =
-            [&[(7, 15), (6, 40)][..], &[(7, 15), (6, 45), (30, 50)]].map(|runs| origin("a", runs));
-        let note = origin("a", &[(7, 10), (20, 10), (40, 12)]).note_of(&first).runs[0];
-        let restored =
-            origin("a", &[(note.run, note.position), (6, 40), (7, 15), (20, 10), (40, 90)]);
-        assert_eq!(restored.fork_from(&second), Some(10));
-        assert_eq!(restored.fork_from(&origin("a", &[(7, 10), (20, 10), (40, 95)])), Some(90));
-    }
-
-    #[test]
-    fn a_second_loss_is_a_fork_too() {
-        let lost = Origin { complete: false, ..origin("a", &[(LOST, 0), (20, 5)]) };
-        assert_eq!(lost.fork_from(&origin("a", &[(LOST, 25), (6, 40)])), Some(0));
-    }
-
-    #[test]
-    fn a_group_s_calls_follow_every_other_store_but_its_stand_in() {
-        let own = group("a", &[(0, 3), (5, 0), (7, 10), (8, 20)]);
-        for (runs, copied) in [
-            ([(7, 0), (6, 40)], Some(10)),
-            ([(0, 0), (6, 40)], None),
-            ([(5, 0), (6, 40)], None),
-            ([(4, 9), (5, 40)], None),
-        ] {
-            let backup = origin("b", &runs);
-            assert_eq!((own.fork_from(&backup), own.copied_to(&backup)), (None, copied));
-        }
-    }
-
-    #[test]
     fn a_new_group_knows_how_much_it_has_had_of_the_former() {
         let runs = [(7 + FORMER_OFFSET, 50), (7, 0), (20, 10)];
         let is_later =
@@ -278,9 +162,5 @@ mod tests {
         assert!(is_later(&[(7, 51)]) && is_later(&[(7, 50), (8, 60)]));
         assert!(![[(7, 50)], [(7, 49)], [(6, 90)]].iter().any(|it| is_later(it)));
         assert!(!group("a", &runs[1..]).has_had_only_older_than(&group("b", &[(7, 51)])));
-        assert_eq!(
-            group("a", &runs).fork_from(&group("a", &[runs[0], runs[1], (20, 15)])),
-            Some(10)
-        );
     }
 }

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
+use super::ceiling::Ceiling;
+
 /// The facts about one key on one network.
 #[derive(Debug)]
 pub(crate) struct Witness {
@@ -14,6 +16,7 @@ pub(crate) struct Witness {
     pub records: Fact,
     /// It is a builder's, and the chain has begun. This holds a [`HeightNote`].
     pub blocks: Fact,
+    pub ceiling: Ceiling,
 }
 
 /// A file that counts whatever has become of its bytes, which always have the same length.
@@ -35,12 +38,14 @@ pub(crate) struct HeightNote {
 
 impl Witness {
     pub fn beside(key_file: &Path, network_id: u64) -> Self {
+        let path = |name| key_file.with_added_extension(format!("{network_id:016x}.{name}"));
         let fact = |name| {
-            let path = key_file.with_added_extension(format!("{network_id:016x}.{name}"));
+            let path = path(name);
             let bytes = path.exists().then(|| fs::read(&path).unwrap_or_default());
             Fact { bytes: bytes.into(), has_warned: false.into(), path }
         };
-        Self { records: fact("had-records"), blocks: fact("had-blocks") }
+        let ceiling = Ceiling::at(path("ceiling"));
+        Self { records: fact("had-records"), blocks: fact("had-blocks"), ceiling }
     }
 }
 

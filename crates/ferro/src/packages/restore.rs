@@ -37,10 +37,6 @@ struct Line {
 struct Batch {
     records: Vec<String>,
     digits: usize,
-    /// See [`Origin::fork_from`].
-    fork: Option<u64>,
-    /// Whether that is only where [a stand-in's](Origin::copied_to) calls begin.
-    overlaps: bool,
     /// Earlier releases wrote records that later calls had ended as if they were live.
     skips_ended: bool,
     /// Whether some are not armed. Those may need an ancestor that comes before them, and the best should be first.
@@ -80,21 +76,14 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
              since{caveat}"
         ));
     }
-    let fork = head.store.as_ref().and_then(|backup| store.fork_from(backup));
-    let copied = head.store.as_ref().and_then(|backup| store.copied_to(backup));
-    let batch = Batch {
-        fork: copied.or(fork),
-        overlaps: copied.is_some(),
-        skips_ended,
-        ..Batch::default()
-    };
+    let batch = Batch { skips_ended, ..Batch::default() };
     let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
     // What has been lost meanwhile may be some of these.
     let now = list::<Target>(client, options.clone()).await?.store;
     let own = head.own_of(&store).filter(|_| store.runs.is_empty() || now.includes(&store));
     let other = head.store.clone().filter(|other| other.id != store.id);
-    if let Some(origin) = own.map(|own| store.note_of(own)).or(other) {
+    if let Some(origin) = own.cloned().or(other) {
         let reply = call_each(client, "importpackage", &[[json!({"restored": origin})]]).await?;
         reply.into_iter().try_for_each(|reply| reply.parse::<IgnoredAny>().map(drop))?;
     }
@@ -171,14 +160,7 @@ impl Batch {
 
     async fn send(&mut self, client: &Client) -> anyhow::Result<()> {
         let records: Vec<&str> = self.records.iter().map(String::as_str).collect();
-        let outcomes = import(
-            client,
-            &records,
-            (self.fork, self.overlaps),
-            self.is_ordered,
-            &mut self.failures,
-        )
-        .await?;
+        let outcomes = import(client, &records, self.is_ordered, &mut self.failures).await?;
         outcomes.into_iter().for_each(|outcome| self.count(outcome));
         (self.records, self.digits, self.is_ordered) = Default::default();
         Ok(())

@@ -70,16 +70,9 @@ impl Display for Failures {
 pub async fn import(
     client: &Client,
     mut records: &[&str],
-    (fork, overlaps): (Option<u64>, bool),
     is_ordered: bool,
     failures: &mut Failures,
 ) -> Result<Vec<String>, CallError> {
-    #[derive(Serialize)]
-    struct Entry<'a> {
-        record: &'a str,
-        fork: Option<u64>,
-        overlaps: bool,
-    }
     #[derive(Deserialize)]
     struct Imported {
         outcome: String,
@@ -92,9 +85,7 @@ pub async fn import(
             digits <= DIGITS_PER_BATCH
         };
         let count = records.iter().take(RECORDS_PER_BATCH).take_while(fits).count().max(1);
-        let batch = Vec::from_iter(
-            records[..count].iter().map(|record| [Entry { record, fork, overlaps }]),
-        );
+        let batch = Vec::from_iter(records[..count].iter().map(|record| [*record]));
         records = &records[count..];
         // The node would close the connection, which says nothing of why.
         if first.len() + 1_024 > MAX_REQUEST_BYTES {

@@ -51,6 +51,11 @@ impl Node {
         self.saved.position()
     }
 
+    /// No saved record or call has had a higher stamp.
+    pub fn highest_stamp(&self) -> crate::Timestamp {
+        self.saved.highest_stamp()
+    }
+
     /// An ancestor that an [`Export`](crate::Export) names and does not have.
     pub fn saved_ancestor(&self, txid: &Txid) -> Option<crate::Ancestor> {
         self.saved.export_ancestor(txid)

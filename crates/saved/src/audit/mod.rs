@@ -23,7 +23,7 @@ pub struct Audit {
     values_sat: BTreeMap<OutPoint, u64>,
     /// The calls whose endings need no more cause: one was found, or a backup had them so.
     ended: BTreeSet<Arc<Fact>>,
-    /// Whether a restore may have [lifted](crate::lifting) stamps since the last check.
+    /// Whether a restore has been under way since the last check.
     is_restoring: bool,
     /// The rows that had ended at the last check. A row's deletion follows its ending, so it may be seen once.
     lingering: BTreeSet<Arc<Fact>>,
@@ -112,34 +112,8 @@ impl Audit {
 
     fn read(&mut self, exports: &[Vec<u8>], chain: &dyn ChainView) -> Reading {
         let reading = Reading::of(exports);
-        if self.is_restoring {
-            self.follow_lifts(&reading);
-        }
         self.remember(&reading, chain);
         reading
-    }
-
-    /// A call whose stamp was raised must not pass for a repeat of itself.
-    fn follow_lifts(&mut self, reading: &Reading) {
-        let is_event = |fact: &Fact| matches!(fact.what, What::Save(_) | What::Fire(_));
-        let mut moves = Vec::new();
-        for new in reading.facts.iter().filter(|it| is_event(it) && self.history.get(it).is_none())
-        {
-            let is_moved = |old: &&Arc<Fact>| {
-                old.what == new.what && old.stamp < new.stamp && !reading.facts.contains(old)
-            };
-            moves.extend(
-                self.history
-                    .kin(new)
-                    .into_iter()
-                    .filter(is_moved)
-                    .map(|old| (old.clone(), new.clone())),
-            );
-        }
-        for (old, new) in moves {
-            self.history.remove(&old);
-            self.ended.extend(self.ended.contains(&old).then_some(new));
-        }
     }
 
     fn story(&self, stored: &Stored, present: &Facts) -> String {
@@ -226,7 +200,7 @@ impl Audit {
 fn fault_of_wanted(stored: &Stored, present: &Facts) -> Option<&'static str> {
     let is_fired = !stored.is_row && stored.call.save().is_some_and(|it| it.arming().is_some());
     let stands = |call: &Arc<Fact>| {
-        // Nothing raises a disarming's stamp above a firing's, so under a wrong clock they do not say which came first.
+        // A record keeps only its last firing, which may follow a disarming that its first came before.
         let awake = is_fired.then(|| {
             present.iter().filter(|it| !matches!(it.what, What::Disarm(_))).cloned().collect()
         });
@@ -254,16 +228,9 @@ fn fault_of_wanted(stored: &Stored, present: &Facts) -> Option<&'static str> {
         source.stamp == stored.called_at
             && source.save().is_some_and(|it| it.origin != Origin::Remainder)
     };
-    let is_orphan = sources(stored, present).any(|it| is_of_a_call(it) && !has_tie(it, present))
-        && !stored.whole().txs().all(is_kept);
+    let is_orphan =
+        sources(stored, present).any(is_of_a_call) && !stored.whole().txs().all(is_kept);
     is_orphan.then_some("a remainder is wanted, and the rules leave it of no call")
-}
-
-/// A stamp is raised only above those of its own kin, so two bumps of one call can have the same.
-fn has_tie(call: &Fact, facts: &Facts) -> bool {
-    let stamps = facts.kin(call).into_iter().map(|kin| kin.stamp).filter(|it| *it > call.stamp);
-    let stamps = Vec::from_iter(stamps);
-    stamps.windows(2).any(|pair| pair[0] == pair[1])
 }
 
 /// The calls that a remainder may be left of: its own, and the repeats of that.

@@ -39,7 +39,7 @@ impl Reading {
                         .into_iter()
                         .for_each(|(stamp, what)| reading.add_row(stamp, what));
                 }
-                None => reading.add_record(&Import::decode(bytes).expect("a node has exported it")),
+                None => reading.add_record(&Import::read(bytes).expect("a node has exported it")),
             }
         }
         reading

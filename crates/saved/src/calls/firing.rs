@@ -7,21 +7,19 @@ use std::collections::BTreeSet;
 
 use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_linearize::FeeRate;
-use ferro_wire::Clock;
 use ferro_wire::courier::Priority;
 
 use super::Calls;
 use super::apply::add;
 use super::draft::{ancestors_kept_out, body_of, imported_progress, settled_state};
 use super::effects::Save;
-use super::horizon::rise_above_kin;
 use super::import::{slot_of_kin, take_over};
 use super::relations::{Handle, spenders, value_now};
 use super::survey::Survey;
 use super::witnesses::keep_best;
 use crate::StorageError;
 use crate::ancestors::{find_tx, missing_from};
-use crate::catalog::{Catalog, Entry};
+use crate::catalog::Entry;
 use crate::chain_status::{Outlook, RungOutlook};
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState};
@@ -29,8 +27,9 @@ use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reached::Reached;
 use crate::reconciler::Reconciler;
-use crate::record::{Fired, Record, RecordKind, Terms, Timestamp};
+use crate::record::{Fired, Record, RecordKind, Terms};
 use crate::records::Records;
+use crate::stamps::Timestamp;
 use crate::supersede::supersedes;
 
 /// How an armed record stands to the ordinary ones.
@@ -51,7 +50,7 @@ pub(crate) enum Standing {
 impl Calls {
     /// Does nothing if it has been done before, or if a later call has ended the record.
     pub(crate) fn fire(&mut self, fired: Fired, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
-        let timestamp = self.timestamp(cx.clock);
+        let timestamp = reconciler.records.store.stamps.take(cx.clock);
         let saved = fired.bodies(timestamp, reconciler, cx).and_then(|bodies| {
             bodies.into_iter().try_for_each(|body| save_and_offer(body, reconciler, cx))
         });
@@ -86,21 +85,9 @@ impl Calls {
         self.proposed_around(&armed).any(ends)
             || parked.any(|slot| records.get(slot).is_ok_and(|call| ends(&call)))
     }
-
-    /// The next in the one order of all calls.
-    pub(crate) fn timestamp(&mut self, clock: Clock) -> Timestamp {
-        self.sequencer.timestamp(clock).max(self.floor)
-    }
 }
 
 impl Fired {
-    /// When it was armed, or just after the related records if those are higher.
-    pub fn stamp_above_kin(&self, catalog: &Catalog) -> Timestamp {
-        let mut record = self.record(self.fuse.armed_at, 0);
-        rise_above_kin(&mut record, catalog);
-        record.timestamp
-    }
-
     pub fn standing(
         &self,
         reconciler: &Reconciler,
@@ -164,7 +151,6 @@ impl Fired {
         keep_best(&mut record, &self.twins, cx);
         shed_excess(&mut record);
         set_priorities(&mut record, cx);
-        rise_above_kin(&mut record, &reconciler.records.catalog);
         Ok(self.what_is_left(body_of(record, cx).0, reconciler, cx)?.1)
     }
 
@@ -228,7 +214,7 @@ impl Fired {
         Record {
             goal: self.goal,
             fuse: Some(Box::new(self.fuse.clone())),
-            ..Record::new(timestamp.max(self.fuse.armed_at), terms, self.txs.clone().into())
+            ..Record::new(timestamp, terms, self.txs.clone().into())
         }
     }
 }
@@ -275,7 +261,7 @@ fn save_and_offer(
         let catalog = &reconciler.records.catalog;
         if catalog[slot].is_wanted() || held.is_of_a_call() {
             fuse.is_judged = held.is_of_a_call();
-            body.record.repeat((&catalog[slot], &held), catalog);
+            body.record.repeats_since = held.first_called_at();
         }
     }
     let records = &mut reconciler.records;

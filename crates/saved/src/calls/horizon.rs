@@ -14,7 +14,7 @@ use ferro_wire::Clock;
 use super::relations::{Handle, Relations};
 use super::stop::Stop;
 use super::survey::Survey;
-use crate::catalog::{Catalog, Entry};
+use crate::catalog::Entry;
 use crate::context::Context;
 use crate::reconciler::Reconciler;
 use crate::record::{Premise, Record, Terms};
@@ -33,13 +33,13 @@ pub(super) struct Position {
     pub batch: Option<BatchId>,
     /// See [`Record::premise`].
     pub premise: Option<Premise>,
-    timestamp: Timestamp,
+    /// The stamp that it took as it arrived.
+    pub timestamp: Timestamp,
 }
 
-/// Gives calls their positions.
+/// Remembers what the calls of each batch have saved.
 #[derive(Debug, Default)]
 pub(super) struct Sequencer {
-    last_timestamp: Timestamp,
     /// The indices of the latest routed calls that came in batches, and the same in order.
     batched: BTreeSet<(BatchId, u64)>,
     batched_in_order: VecDeque<(BatchId, u64)>,
@@ -100,21 +100,6 @@ impl Position {
 }
 
 impl Sequencer {
-    pub fn position(
-        &mut self,
-        routing: Option<Routing>,
-        batch: Option<BatchId>,
-        least: Timestamp,
-        clock: Clock,
-    ) -> Position {
-        Position { routing, batch, premise: None, timestamp: self.timestamp(clock).max(least) }
-    }
-
-    pub fn timestamp(&mut self, clock: Clock) -> Timestamp {
-        self.last_timestamp = self.last_timestamp.next().max(Timestamp::at(clock));
-        self.last_timestamp
-    }
-
     /// The call at `position` is saving a record with this index.
     pub fn note_index(&mut self, position: Position, index: u64) {
         let batch = position.routing.and(position.batch);
@@ -156,7 +141,7 @@ impl Horizon<'_> {
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Relations, Stop> {
-        rise_above_kin(record, &reconciler.records.catalog);
+        restamp_if_overtaken(record, &reconciler.records, cx.clock);
         reconciler.records.mark_repeat(record, self.position.is_parked())?;
         self.find_relations(record, reconciler, cx)
     }
@@ -223,15 +208,16 @@ pub(super) fn is_unknown_to(
     entry.index() > after && armed_at().is_none_or(|index| index > after)
 }
 
-/// Gives a record a higher timestamp than those that share a txid or a coin with it. A status and a
-/// restore go by timestamps, and a clock may have been ahead.
-pub(super) fn rise_above_kin(record: &mut Record, catalog: &Catalog) {
-    if catalog.highest_timestamp() < record.timestamp {
+/// Gives a record that has yet to be committed a new stamp, if one that shares a txid or a coin with it has been saved
+/// with a later one while it waited.
+pub(super) fn restamp_if_overtaken(record: &mut Record, records: &Records, clock: Clock) {
+    if records.catalog.highest_timestamp() < record.timestamp {
         return;
     }
     let coins = record.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
     let subjects = record.names().map(Subject::Tx).chain(coins);
-    let kin = subjects.flat_map(|subject| catalog.find(subject));
-    let timestamps = kin.map(|(_, entry)| entry.timestamp.next());
-    record.timestamp = timestamps.fold(record.timestamp, Timestamp::max);
+    let is_later = |(_, entry): (_, &Entry)| entry.timestamp >= record.timestamp;
+    if subjects.flat_map(|subject| records.catalog.find(subject)).any(is_later) {
+        record.timestamp = records.store.stamps.take(clock);
+    }
 }

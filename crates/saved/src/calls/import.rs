@@ -1,10 +1,8 @@
 //! The first step of an import: what the record comes to beside those that are here.
 //!
 //! It is from a backup, or from before its node joined a group, and so has no index. Timestamps say which records
-//! came after it, since each is above those of the related records before it. One that has ended is saved too,
+//! came after it, since each is above all that its node had met. One that has ended is saved too,
 //! idle, and ends what its call did. So the order of imports does not matter.
-//!
-//! The calls that were made here after the [fork](crate::fork) have been [lifted](crate::lifting) above it by now.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,7 +20,6 @@ use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::context::Context;
 use crate::disk::format::{Body, EncodedTxs, RecordState, Serial};
 use crate::event::Ending;
-use crate::fork::{Fork, Lift};
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Terms};
@@ -32,18 +29,11 @@ use crate::{Reply, StorageError};
 
 /// Which records came before and after one from a backup.
 pub(super) fn survey(
-    Import { body: Body { record, .. }, record_state, fork }: &Import,
+    Import { body: Body { record, .. }, record_state }: &Import,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
-    let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
-    let fork = fork.index_for(record.timestamp, catalog, cx.clock);
-    // A call that was being saved when the import came has not been lifted. One that cannot be read is left alone.
-    let is_after_fork = |entry: &Entry| {
-        catalog.is_made_after(fork, entry)
-            && kin(entry, record, records).is_none_or(|held| held.call_index(entry, catalog) > fork)
-    };
-    survey_beside((record, *record_state), &is_after_fork, reconciler, cx)
+    survey_beside((record, *record_state), &|_| false, reconciler, cx)
 }
 
 /// The same for a member's own, which came before every call to its group.
@@ -57,7 +47,7 @@ pub(super) fn survey_own(
 
 fn survey_beside(
     (record, record_state): (&Record, RecordState),
-    is_after_fork: &dyn Fn(&Entry) -> bool,
+    is_surely_later: &dyn Fn(&Entry) -> bool,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Survey, StorageError> {
@@ -73,7 +63,7 @@ fn survey_beside(
     let is_later = |entry: &Entry| match &unseen {
         _ if entry.index() <= record.lost_after => false,
         Some((slot, _)) if catalog[*slot].serial == entry.serial => own.is_idle(),
-        _ if is_after_fork(entry) => true,
+        _ if is_surely_later(entry) => true,
         _ => is_later_by_arming(entry, (record, own.is_idle()), &reconciler.records)
             .unwrap_or_else(|| entry.recency() >= own.recency()),
     };
@@ -86,7 +76,9 @@ fn survey_beside(
         reconciler.records.find_remainders(record, &mut parts)?;
         parts.retain(|part| {
             let part = &catalog[*part];
-            catalog.is_committed(part) && part.timestamp <= record.timestamp && !is_after_fork(part)
+            catalog.is_committed(part)
+                && part.timestamp <= record.timestamp
+                && !is_surely_later(part)
         });
         parts.extend(&survey.ends);
         survey.ends = Vec::from_iter(parts);
@@ -142,7 +134,7 @@ pub(super) fn slot_of_kin(entry: &Entry, record: &Record, catalog: &Catalog) -> 
 /// One that `is_parked` is saved even if it is buried here. Its member may keep records for longer, and hands
 /// it in until the log has it.
 pub(super) fn draft(
-    Import { mut body, mut record_state, fork }: Import,
+    Import { mut body, mut record_state }: Import,
     survey: &Survey,
     is_parked: bool,
     reconciler: &Reconciler,
@@ -150,12 +142,8 @@ pub(super) fn draft(
 ) -> Result<PendingRecord, Stop> {
     let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
     let stop = |outcome| Err(Reply::Imported(outcome).into());
-    if let Fork::Lift(lift) = fork {
-        let lifted = survey.copy.map(|copy| lifted(copy, lift, reconciler, cx)).transpose()?;
-        return lifted.flatten().map_or_else(|| stop(ImportOutcome::Known), Ok);
-    }
     if let Some(outcome) = needless(&body.record, survey, catalog) {
-        let import = Import { body, record_state, fork };
+        let import = Import { body, record_state };
         let copy = survey.copy.filter(|_| !is_parked && survey.is_copy_later);
         let merged = copy.map(|copy| merge((&import, survey), copy, reconciler, cx)).transpose()?;
         return merged.flatten().map_or_else(|| stop(outcome), Ok);
@@ -190,29 +178,17 @@ pub(super) fn draft(
     Ok(draft)
 }
 
-/// `None` if a later call has changed that stamp.
-fn lifted(
-    copy: RecordSlot,
-    lift: Lift,
-    reconciler: &Reconciler,
-    cx: &Context<'_>,
-) -> Result<Option<PendingRecord>, StorageError> {
-    let mut held = reconciler.records.read(copy)?;
-    Ok(lift.apply(&mut held.record).then(|| saved_again((copy, held), true, reconciler, cx)))
-}
-
 /// A later `copy` takes an import's place, and undoes nothing else of its call. So that copy is saved again if the
 /// import ends other records, has more ancestors, a lighter witness or a higher rung, makes it a repeat, or shows that it
 /// was right to fire.
 fn merge(
-    (Import { body: import, record_state, fork }, survey): (&Import, &Survey),
+    (Import { body: import, record_state }, survey): (&Import, &Survey),
     copy: RecordSlot,
     reconciler: &Reconciler,
     cx: &Context<'_>,
 ) -> Result<Option<PendingRecord>, StorageError> {
     let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
     let (entry, mut held) = (&catalog[copy], records.read(copy)?);
-    let fork = fork.unaware_above(import.record.timestamp, catalog, cx.clock);
     let has_grown = entry.is_wanted()
         && add_ancestors(&mut held, import, records)
             | keep_lighter(&mut held.record, &import.record, cx);
@@ -222,10 +198,9 @@ fn merge(
         && entry.kind != RecordKind::Abandonment
         && !record.is_remainder
         && (record.is_of_a_call() || earlier.is_of_a_call())
-        && earlier.first_called_at() < record.first_called_at()
-        && record.first_call_index(entry, catalog) > fork;
+        && earlier.first_called_at() < record.first_called_at();
     if is_repeat {
-        (record.repeats_since, record.first_index) = (earlier.first_called_at(), 0);
+        record.repeats_since = earlier.first_called_at();
         record.goal = earlier.goal.repeated(record.goal);
         record.fuse.iter_mut().for_each(|fuse| fuse.is_judged = true);
     }
@@ -242,8 +217,7 @@ fn merge(
     if !is_news && !is_repeat && survey.ends.is_empty() {
         return Ok(None);
     }
-    // Its new index must not make it a call after the fork.
-    if is_borne_out || record.fuse.is_none() && entry.index() <= fork {
+    if is_borne_out {
         (record.after, record.is_imported) = (None, !catalog.is_of_member());
     }
     let mut draft = saved_again((copy, held), !is_news, reconciler, cx);

@@ -45,7 +45,7 @@ use ferro_wire::Moment;
 use super::checks::{Checks, Owner};
 use super::context::{ClientPackage, Context};
 use super::reconciler::Reconciler;
-use super::record::{Submitter, Timestamp};
+use super::record::Submitter;
 use super::settings::SavedSettings;
 use crate::{BatchId, CallId, Reply, StorageError};
 use direct::{Direct, Saving};
@@ -75,8 +75,6 @@ pub(super) struct Calls {
     direct: Direct,
     member: Member,
     sequencer: Sequencer,
-    /// The least stamp of a call, while imports are on their way that it cannot yet rise above.
-    pub(super) floor: Timestamp,
 }
 
 /// A call, with what says where it stands among the others.
@@ -118,7 +116,6 @@ impl Calls {
             direct: Direct::default(),
             member: Member::new(settings.is_member),
             sequencer: Sequencer::default(),
-            floor: Timestamp::default(),
         }
     }
 
@@ -138,7 +135,7 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { batch, routing, submitter, is_free, premise, least_stamp }: Sequence,
+        Sequence { batch, routing, submitter, is_free, premise }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
@@ -147,10 +144,9 @@ impl Calls {
         }
         let paired = self.pairing(submitter).pair(id, request.clone(), cx.chain, cx.clock.now);
         let mut footprint = self.footprint(&paired.request);
-        let least_stamp = least_stamp.max(self.floor);
         footprint.is_wallets = submitter == Submitter::Wallet;
-        let mut position = self.sequencer.position(routing, batch, least_stamp, cx.clock);
-        position.premise = premise.map(|premise| *premise);
+        let timestamp = reconciler.records.store.stamps.take(cx.clock);
+        let position = Position { routing, batch, premise: premise.map(|it| *it), timestamp };
         if position.is_parked() && cx.log.is_some() {
             // Its first try may be stuck in the log, and it must not wait for that.
             footprint.set_apart();

@@ -24,8 +24,6 @@ pub struct Sequence {
     pub is_free: bool,
     /// What that record rested on.
     pub premise: Option<Box<Premise>>,
-    /// Puts it after the armed records that it bears on.
-    pub least_stamp: crate::Timestamp,
     /// Whose quota it uses.
     pub submitter: Submitter,
 }

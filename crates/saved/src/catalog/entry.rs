@@ -3,7 +3,8 @@
 use ferro_wire::courier::Priority;
 
 use crate::disk::format::{Body, RecordState, Serial};
-use crate::record::{PackageId, Record, RecordKind, Submitter, Timestamp};
+use crate::record::{PackageId, Record, RecordKind, Submitter};
+use crate::stamps::Timestamp;
 use crate::supersede::{Bid, hash_of, outside_coins, successors_kept};
 
 /// One record, in 72 bytes.

@@ -18,7 +18,8 @@ use self::priced::PricedBytes;
 pub use self::stats::SavedStats;
 use super::disk::format::Serial;
 use super::index::SubjectIndex;
-use super::record::{Record, RecordKind, Submitter, Timestamp};
+use super::record::{Record, RecordKind, Submitter};
+use super::stamps::Timestamp;
 use super::supersede::{Bid, UNBEATEN_FACTOR, outside_coins};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
@@ -148,6 +149,11 @@ impl Catalog {
 
     pub(super) fn is_of_member(&self) -> bool {
         self.serials.is_some()
+    }
+
+    /// Whether a call or a firing at this node or its group has saved a record, and no import.
+    pub(super) fn is_made_here(&self, entry: &Entry) -> bool {
+        !entry.is_imported && (entry.is_of_group || !self.is_of_member())
     }
 
     /// Whether a record is in the group's log. All of a lone node's count.

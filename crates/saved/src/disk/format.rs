@@ -16,10 +16,11 @@ use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::limits::MAX_TXS;
 use crate::record::{
-    CountStart, Fuse, MAX_RUNGS, PackageId, Premise, Record, Rung, Submitter, Terms, Timestamp,
+    CountStart, Fuse, MAX_RUNGS, PackageId, Premise, Record, Rung, Submitter, Terms,
 };
 use crate::remainder::Survivors;
 use crate::seen::Seen;
+use crate::stamps::Timestamp;
 
 /// The first byte of every value.
 pub(crate) const VERSION: u8 = 7;
@@ -302,10 +303,7 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     extend(tag::GOAL, record.goal != Goal::Rung, &|value| _ = value.u8(record.goal as u8));
     extend(tag::IMPORTED, record.is_imported, &|_| {});
     let Timestamp(since) = record.repeats_since;
-    extend(tag::REPEATS_SINCE, since > 0, &|value| {
-        value.u64(since);
-        (record.first_index > 0).then(|| value.varint(record.first_index));
-    });
+    extend(tag::REPEATS_SINCE, since > 0, &|value| _ = value.u64(since));
     if let Some(fuse) = &record.fuse {
         extend(tag::FUSE, true, &|value| {
             let CountStart { parents, least_height, locked_height } = &fuse.start;
@@ -343,7 +341,8 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::WHOLE => record.whole = Some(PackageId(value.u64()?)),
             tag::REPEATS_SINCE => {
                 record.repeats_since = Timestamp(value.u64()?);
-                record.first_index = if len > size_of::<u64>() { value.varint()? } else { 0 };
+                // Up to f7429a71, the index of that call may follow.
+                (len > size_of::<u64>()).then(|| value.varint()).transpose()?;
             }
             tag::PREMISE => {
                 let coin = read_coin(&mut value)?;

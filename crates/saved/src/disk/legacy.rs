@@ -7,7 +7,8 @@ use ferro_wire::{Reader, WireError};
 
 use super::format::{Body, EncodedTxs, RecordState, Serial};
 use super::progress::{Progress, read_block};
-use crate::record::{MAX_RUNGS, Record, Rung, Terms, Timestamp};
+use crate::record::{MAX_RUNGS, Record, Rung, Terms};
+use crate::stamps::Timestamp;
 
 const VERSION: u8 = 4;
 

@@ -5,8 +5,8 @@ use std::fmt::Debug;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::StorageError;
 use crate::completeness::{Incomplete, Loss, StoreId};
+use crate::{StorageError, Timestamp};
 
 /// Reads what the node's [`Write`](crate::Write)s have stored.
 ///
@@ -27,6 +27,9 @@ pub trait SavedReader: Debug + Send + Sync {
 
     /// A number that every change has raised, in this run or an earlier one.
     fn position(&self) -> u64;
+
+    /// No [`Write`](crate::Write) of an earlier run had a higher stamp, even if the store has lost it.
+    fn ceiling(&self) -> Timestamp;
 
     /// Whose store it is.
     fn id(&self) -> StoreId {
@@ -58,6 +61,7 @@ pub struct MemorySaved {
     records: Mutex<BTreeMap<u64, Vec<u8>>>,
     spares: Mutex<BTreeMap<u64, Vec<u8>>>,
     changes: AtomicU64,
+    ceiling: AtomicU64,
     failing_reads: Mutex<u64>,
     is_full: Mutex<bool>,
     incomplete: Mutex<Option<Incomplete>>,
@@ -75,6 +79,11 @@ impl MemorySaved {
                 None => records.remove(&key),
             };
         }
+    }
+
+    /// Raises the [ceiling](SavedReader::ceiling).
+    pub fn raise_ceiling(&self, Timestamp(stamp): Timestamp) {
+        self.ceiling.fetch_max(stamp, Ordering::Relaxed);
     }
 
     /// Keeps the spares of a [`Write`](crate::Write) that has failed.
@@ -138,6 +147,10 @@ impl SavedReader for MemorySaved {
 
     fn position(&self) -> u64 {
         self.changes.load(Ordering::Relaxed)
+    }
+
+    fn ceiling(&self) -> Timestamp {
+        Timestamp(self.ceiling.load(Ordering::Relaxed))
     }
 
     fn incomplete(&self) -> Option<Incomplete> {

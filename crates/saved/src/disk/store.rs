@@ -17,6 +17,7 @@ use ferro_wire::{Clock, Moment, Reader};
 
 use super::SavedReader;
 use super::format::{APPLIED_KEY, FIRST_SHARED_KEY};
+use crate::stamps::Stamps;
 use crate::{StorageError, Write, WriteId};
 
 /// Submissions share the disk with background writes, so a block that ends 100,000 records is
@@ -35,6 +36,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub(crate) struct Store {
     reader: Arc<dyn SavedReader>,
+    pub stamps: Stamps,
     /// The background writes. Each stays until it is synced. They are done in order of key, so a
     /// record is deleted before any later one that lists it as ended.
     puts: BTreeMap<u64, Arc<[u8]>>,
@@ -76,6 +78,7 @@ struct BackgroundWrites {
 impl Store {
     pub fn new(reader: Arc<dyn SavedReader>) -> Self {
         Self {
+            stamps: Stamps::above(reader.ceiling()),
             reader,
             puts: BTreeMap::new(),
             put_bytes: 0,
@@ -313,7 +316,8 @@ impl Store {
     ) -> WriteId {
         let id = self.next_write;
         self.next_write.0 += 1;
-        self.writes.push_back(Write { id, changes, spares, ladders: 0, is_ending: false });
+        let ceiling = self.stamps.highest();
+        self.writes.push_back(Write { id, changes, spares, ladders: 0, is_ending: false, ceiling });
         id
     }
 

@@ -13,8 +13,9 @@ use crate::catalog::{Catalog, Entry, RecordSlot};
 use crate::chain_status::Outlook;
 use crate::context::Context;
 use crate::reconciler::{Judged, Reconciler};
-use crate::record::{Record, RecordKind, Timestamp};
+use crate::record::{Record, RecordKind};
 use crate::records::Records;
+use crate::stamps::Timestamp;
 use crate::supersede::{beats_a_member, supersedes};
 
 impl Reconciler {

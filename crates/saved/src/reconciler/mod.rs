@@ -35,10 +35,11 @@ use super::ladder::prospects::Contender;
 use super::ladder::{Alarm, Ladders};
 use super::log_requests::LogRequests;
 use super::offer::{offer, swap_lighter};
-use super::record::{Record, Terms, Timestamp};
+use super::record::{Record, Terms};
 use super::records::Records;
 use super::scanner::BlockScanner;
 use super::siblings;
+use super::stamps::Timestamp;
 use super::work_queue::{Urgency, WorkQueue};
 use crate::StorageError;
 use deadlines::MovingDeadlines;
@@ -104,6 +105,7 @@ impl Reconciler {
     ) -> RecordSlot {
         let RecordState { is_abandoned, is_superseded, logged_rung, .. } = record_state;
         let entry = Entry { is_abandoned, is_superseded, logged_rung, ..entry };
+        self.records.store.stamps.follow(entry.timestamp);
         let slot = repeats.unwrap_or_else(|| self.records.catalog.insert(entry, record));
         if repeats.is_some() {
             self.records.renew(slot, entry, record);

@@ -29,7 +29,14 @@ fn abandon_the_parent() -> Request {
 fn an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw() {
     let mut fast = ahead(YEAR);
     fast.answer_after(0, abandon_the_parent());
-    for mut home in [rig(), Rig::leader()] {
+    for (mut home, has_key) in
+        [true, false].map(|it| [(rig(), it), (Rig::leader(), it)]).into_iter().flatten()
+    {
+        if has_key {
+            home.take_key_of(&fast)
+        } else {
+            home.import_all(&fast.exports())
+        };
         home.answer(package(10_000));
         home.import_all(&fast.exports());
         let mut restored = rig();

@@ -152,7 +152,7 @@ impl Rig {
             self.with(|saved, _| saved.handle_confirmed(token));
             self.run_for(Duration::from_millis(300));
         }
-        let is_at_rest = self.saved.lifting.is_idle() && self.log().unapplied().is_empty();
+        let is_at_rest = self.log().unapplied().is_empty();
         self.audit(is_at_rest);
     }
 }

@@ -42,7 +42,7 @@ use super::ladder::base::Heights;
 use super::scanner::BlockContents;
 use super::{
     Context, Event, Joined, MemorySaved, PackageState, PackageStatus, Request, Routing, Saved,
-    SavedSettings, Sequence, Submission, Timestamp,
+    SavedReader, SavedSettings, Sequence, Submission, Timestamp,
 };
 use crate::{Audit, CallId, Disagreement, Output, Reply, StorageError, Write};
 
@@ -140,6 +140,13 @@ impl Rig {
         self.writes.clear();
     }
 
+    /// Starts again beside the key of `lost`, as that node does on another disk.
+    fn take_key_of(&mut self, lost: &Self) {
+        self.disk.raise_ceiling(lost.disk.ceiling());
+        self.restart();
+        self.log.is_some().then(|| self.lead(true));
+    }
+
     fn with<T>(&mut self, act: impl FnOnce(&mut Saved, &mut Context<'_>) -> T) -> T {
         let clock = Clock { now: self.now, unix_ms: (self.now + self.skew).as_micros() / 1_000 };
         let going_price = self.going_price.unwrap_or(self.pool.next_block_price());
@@ -202,10 +209,6 @@ impl Rig {
     /// Waits until all is done.
     fn reply(&mut self, call: CallId) -> Reply {
         if self.log.is_some() {
-            // An import first takes an entry for each stamp that is in its way.
-            while !self.saved.lifting.is_idle() {
-                self.commit();
-            }
             self.commit();
         } else {
             self.settle()
@@ -271,9 +274,10 @@ impl Rig {
 
     /// Finishes every write.
     fn sync(&mut self) {
-        while let Some(Write { id, changes, .. }) = self.writes.pop_front() {
+        while let Some(Write { id, changes, ceiling, .. }) = self.writes.pop_front() {
             let result =
                 if self.is_disk_full { Err(StorageError::Failed("full".into())) } else { Ok(()) };
+            self.disk.raise_ceiling(ceiling);
             self.disk.apply(changes.into_iter().filter(|_| result.is_ok()));
             self.with(|saved, cx| saved.handle_written(id, result, cx));
         }

@@ -96,7 +96,7 @@ fn a_ladder_that_is_sent_again_after_a_loss_ends_no_restored_bump() {
     let mut emptied = Rig { now: home.now, ..rig() };
     emptied.answer(ladder(&[parent()], &doubling()));
     for bytes in home.backup() {
-        let import = crate::Import::decode(&bytes).unwrap().forked_at(Some(0));
+        let import = crate::Import::decode(&bytes).unwrap();
         emptied.answer(Request::Import(Box::new(import)));
     }
     assert!(emptied.state(&new[0]).is_some(), "known bug repeat-after-a-loss-ends-a-restored-bump");

@@ -103,6 +103,10 @@ impl SavedReader for Counted {
         self.0.spares()
     }
 
+    fn ceiling(&self) -> Timestamp {
+        Timestamp::default()
+    }
+
     fn position(&self) -> u64 {
         self.0.position()
     }

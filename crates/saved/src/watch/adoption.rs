@@ -98,7 +98,7 @@ impl Adoption {
     fn end_to_note(&mut self, table: &Table, store: &Store) -> Option<(Stamped, Option<Finding>)> {
         let noted = noted_end(table, store).ok()?;
         self.unnoted.take_if(|serial| noted.is_some_and(|row| row.serial > *serial));
-        self.unnoted.map(|_| (Stamped(hand_over(store), Some(table.highest_stamp.next())), None))
+        self.unnoted.map(|_| (Stamped(hand_over(store), Some(store.stamps.highest().next())), None))
     }
 
     /// They are all tombstones, or none is.

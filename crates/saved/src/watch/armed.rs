@@ -14,7 +14,8 @@ use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
-use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Timestamp};
+use crate::record::{Fired, Fuse, MAX_RUNGS, Premise};
+use crate::stamps::Timestamp;
 
 /// What a row takes on the disk beside its transactions and their ids.
 const OVERHEAD_BYTES: usize = 96;

@@ -20,9 +20,7 @@ use crate::context::Context;
 use crate::log::patience_for;
 use crate::record::Premise;
 use crate::records::Records;
-use crate::{
-    AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId,
-};
+use crate::{AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, WriteId};
 
 pub(super) struct Changes {
     /// The RPC server bounds these.
@@ -88,12 +86,6 @@ impl Changes {
         under_way.chain(&self.waiting).any(|call| call.id.is_none())
     }
 
-    pub fn has_call_under_way(&self) -> bool {
-        self.under_way.as_ref().is_some_and(|change| {
-            change.calls.iter().any(|call| call.change.source == Source::Call)
-        })
-    }
-
     /// Whether a record with this transaction is on its way into the table.
     pub fn arms(&self, txid: Txid) -> bool {
         self.under_way.as_ref().is_some_and(|change| change.txids.contains(&txid))
@@ -145,8 +137,7 @@ impl Changes {
             return;
         }
         self.quota.fired_bytes = records.stats().fired_bytes;
-        let now = line.timestamp(cx.clock);
-        let (entry, calls) = self.draft((table, removals, records), (line, now), cx);
+        let (entry, calls) = self.draft((table, removals, records), line, cx);
         if calls.is_empty() {
             return;
         }
@@ -239,10 +230,10 @@ impl Changes {
     fn draft(
         &mut self,
         state: (&Table, &Removals, &Records),
-        (line, now): (&mut Calls, Timestamp),
+        line: &mut Calls,
         cx: &Context<'_>,
     ) -> (Entry, Vec<Waiting>) {
-        let mut draft = PendingEntry::new(state, (now, self.fresh_id), cx);
+        let mut draft = PendingEntry::new(state, self.fresh_id, cx);
         let mut calls = Vec::<Waiting>::new();
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))

@@ -6,7 +6,7 @@ use ferro_chain::{ChainView, DiskAllowance};
 use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
-use super::armed::Armed;
+use super::armed::{Armed, Arming};
 use super::entry::{Entry, Removals};
 use super::request::{MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
 use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Stamped};
@@ -37,8 +37,6 @@ pub(super) struct PendingEntry<'a> {
     removals: &'a Removals,
     records: &'a Records,
     chain: &'a dyn ChainView,
-    /// The least stamp of its calls.
-    now: Timestamp,
     clock: Clock,
     allowance: DiskAllowance,
     gaps: Box<dyn Iterator<Item = Slot> + 'a>,
@@ -88,7 +86,7 @@ impl<'a> PendingEntry<'a> {
     /// The table gets `fresh_id` if it has none yet.
     pub fn new(
         (table, removals, records): (&'a Table, &'a Removals, &'a Records),
-        (now, fresh_id): (Timestamp, u64),
+        fresh_id: u64,
         cx: &'a Context<'_>,
     ) -> Self {
         // An old disk may have used those before, and a cursor from then would cover the new rows.
@@ -102,7 +100,6 @@ impl<'a> PendingEntry<'a> {
             table,
             removals,
             records,
-            now,
             clock: cx.clock,
             chain: cx.chain,
             allowance: DiskAllowance::new(cx.chain),
@@ -149,13 +146,6 @@ impl<'a> PendingEntry<'a> {
                 Step::End { slot, serial, ending } => self.row_in(slot).map(|row| {
                     if row.is_some_and(|row| row.serial == serial) {
                         self.end(slot, serial, ending);
-                    }
-                    true
-                }),
-                Step::Lift(slot, lift) => self.row_in(slot).map(|row| {
-                    if let Some(row) = row.filter(|row| row.stamp == lift.from) {
-                        self.take_room(&row.item);
-                        self.entry.rows.push((slot, Some(Row { stamp: lift.to, ..row })));
                     }
                     true
                 }),
@@ -225,7 +215,7 @@ impl<'a> PendingEntry<'a> {
             return Ok(true);
         }
         if is_copy && stamp.is_none() {
-            stamp = Some(item.stamp_before(change.fork, &self.records.catalog, self.clock));
+            stamp = Some(self.stamp_of_old(&item));
             item = copy.as_ref().map_or(item, |(_, held)| held.item.clone());
         }
         let earlier = copy.as_ref().and_then(|(_, old)| old.item.armed());
@@ -245,12 +235,8 @@ impl<'a> PendingEntry<'a> {
         let (slot, serial) = match &copy {
             Some((slot, held)) if is_copy && outranks(held, stamp) => (*slot, held.serial),
             _ => {
-                let kin = copy.iter().chain(&tombstones).map(|(_, row)| row.stamp);
-                let sharing = stamp
-                    .is_none()
-                    .then(|| self.table.highest_sharing(&item, self.now, &self.records.store));
-                let least = kin.chain(sharing).fold(change.progress.1, Timestamp::max).next();
-                let stamp = stamp.unwrap_or_else(|| self.stamp_from(self.now, &item).max(least));
+                let stamps = &self.records.store.stamps;
+                let stamp = stamp.unwrap_or_else(|| stamps.take(self.clock));
                 change.outcome = ImportOutcome::Saved;
                 self.added.insert(id);
                 self.write(item, (stamp, is_copy), copy)
@@ -279,11 +265,20 @@ impl<'a> PendingEntry<'a> {
         Ok(false)
     }
 
-    /// An arming comes after every record that shares a txid or a coin with it.
-    fn stamp_from(&self, earliest: Timestamp, item: &Item) -> Timestamp {
-        let armed = item.armed().filter(|_| self.records.catalog.highest_timestamp() >= earliest);
-        let fired = armed.and_then(|armed| Some(armed.fired(armed.open().ok()?, earliest, 0)));
-        fired.map_or(earliest, |fired| fired.stamp_above_kin(&self.records.catalog))
+    /// The stamp of a row from a release that gave it none. It follows the records of its own backup, which come first,
+    /// but yields to the rows of any later one, and to the calls that were made here since.
+    fn stamp_of_old(&self, item: &Item) -> Timestamp {
+        let Records { catalog, store, .. } = self.records;
+        // That hashes its transactions, and a tower has few records or none.
+        let arming = item.armed().filter(|_| !catalog.is_empty()).and_then(|it| it.open().ok());
+        let txids = arming.iter().flat_map(Arming::all_txs).map(|tx| Subject::Tx(tx.txid()));
+        let coins = arming.iter().flat_map(Arming::coins).map(Subject::Coin);
+        let kin = txids.chain(coins).flat_map(|it| catalog.find(it)).map(|(_, entry)| entry);
+        kin.filter(|it| {
+            !catalog.is_made_here(it) || it.timestamp <= store.stamps.highest_imported()
+        })
+        .map(|entry| entry.timestamp.next())
+        .fold(Timestamp(1), Timestamp::max)
     }
 
     /// Returns the row's slot and serial. A watch keeps its serial, by which cursors and findings know it.
@@ -328,7 +323,7 @@ impl<'a> PendingEntry<'a> {
         let tombstone = Stamped(Item::Tombstone(removal), stamp);
         let (mut rows, next) = match removal {
             Removal::Channel(funding) => {
-                let slot = self.table.channel(funding, change.progress.0).next();
+                let slot = self.table.channel(funding, change.progress).next();
                 let row = slot.map(|slot| self.row_in(slot)).transpose()?.flatten();
                 (Vec::from_iter(slot.zip(row)), slot.map(|slot| Slot(slot.0 + 1)))
             }
@@ -349,7 +344,6 @@ impl<'a> PendingEntry<'a> {
             if after.is_some_and(|after| after <= row.judged_at) {
                 return Ok(false);
             }
-            change.progress.1 = change.progress.1.max(row.stamp);
             let armed = row.item.armed();
             self.end(slot, row.serial, armed.map(|_| Ending::Abandoned));
             let txid = match removal {
@@ -361,7 +355,7 @@ impl<'a> PendingEntry<'a> {
             change.disarmed.extend(txid.map(|txid| (txid, armed.and_then(Armed::premise))));
         }
         if let Some(next) = next {
-            change.progress.0 = next;
+            change.progress = next;
             change.steps.push_front(Step::Add(tombstone, None));
             return Ok(true);
         }

@@ -147,7 +147,7 @@ impl Entry {
         chain: &dyn ChainView,
     ) {
         let stamps = self.rows.iter().filter_map(|(_, row)| Some(row.as_ref()?.stamp));
-        table.highest_stamp = stamps.fold(table.highest_stamp, Timestamp::max);
+        stamps.for_each(|stamp| store.stamps.follow(stamp));
         // Memory has nothing else of a row that a new stamp would change.
         self.rows.retain(|(slot, row)| {
             let both = replaced.get(slot).zip(row.as_ref());

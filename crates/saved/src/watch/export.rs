@@ -120,13 +120,16 @@ impl WatchChange {
             let is_removal = items.first().is_some_and(|(first, _)| first.0.is_tombstone());
             for (Stamped(item, stamp), _) in &items {
                 match item {
+                    _ if *stamp > Some(Timestamp::MAX_IMPORTED) => {
+                        return Err(WireError::Invalid("stamp"));
+                    }
                     Item::Watch(_) if !is_removal => {}
                     Item::Armed(armed) if !is_removal => _ = armed.open()?,
                     Item::Tombstone(_) if is_removal && stamp.is_some() => {}
                     _ => return Err(WireError::Invalid("kind of row")),
                 }
             }
-            Ok(Self::copy(items).forked_at(None))
+            Ok(Self::copy(items))
         })
     }
 }

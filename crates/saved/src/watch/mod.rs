@@ -6,10 +6,10 @@
 //! | Part | What it owns or does |
 //! |---|---|
 //! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
-//! | [`table`], [`ties`] | An index of the rows, and the findings. |
+//! | [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`lifting`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
+//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
 //! | [`parents`], [`deadline`], [`waking`], [`unapplied`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
@@ -27,9 +27,7 @@ mod export;
 #[cfg(any(test, feature = "audit"))]
 mod facts;
 mod lateness;
-mod lifting;
 mod listing;
-mod order;
 mod parents;
 mod request;
 mod row;
@@ -39,7 +37,6 @@ mod search;
 mod slots;
 mod spend;
 mod table;
-mod ties;
 mod unapplied;
 mod waking;
 
@@ -66,7 +63,6 @@ use codec::{Codec, VERSION};
 use entry::{Entry, Removals};
 pub use export::WatchExport;
 pub(super) use export::WatchSnapshot;
-pub(super) use lifting::RowHandle;
 pub use listing::{SpendCursor, SpendPage};
 pub(super) use parents::Parents;
 pub use request::{WatchChange, WatchLimit};

@@ -7,7 +7,6 @@ use ferro_chain::{OutPoint, Txid};
 use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
-use crate::fork::{Fork, Lift};
 use crate::record::Premise;
 use crate::{BatchId, Context, Ending, ImportOutcome, Timestamp};
 
@@ -23,9 +22,8 @@ pub struct WatchChange {
     pub(super) source: Source,
     /// The calls of one batch take no effect behind one that is void.
     pub(crate) batch: Option<BatchId>,
-    pub(crate) fork: Fork,
-    /// For the tombstone that is next: where its channel's rows go on, and the latest stamp that it has ended.
-    pub(super) progress: (Slot, Timestamp),
+    /// For the tombstone that is next: where its channel's rows go on.
+    pub(super) progress: Slot,
     /// What has become of copies so far.
     pub(super) outcome: ImportOutcome,
 }
@@ -46,8 +44,6 @@ pub(super) enum Step {
     Add(Stamped, Option<Box<Finding>>),
     /// Removes the row in this slot, if it still has this serial. Without an ending, nobody is told.
     End { slot: Slot, serial: u64, ending: Option<Ending> },
-    /// Raises the stamp of the row in this slot, if it still has the old one.
-    Lift(Slot, Lift),
 }
 
 /// A limit that a call would exceed.
@@ -94,14 +90,10 @@ impl WatchChange {
         Self::of(Source::Copy, items.into_iter().map(add))
     }
 
-    /// Says that this node's calls with a higher index came after the backup that these rows are from.
-    pub fn forked_at(self, index: Option<u64>) -> Self {
-        Self { fork: index.map_or(Fork::Unknown, Fork::At), ..self }
-    }
-
-    /// Says whether some of those calls may have come before it after all.
-    pub fn overlapping(self, overlap: bool) -> Self {
-        Self { fork: self.fork.loosened(overlap), ..self }
+    /// The highest stamp that it brings. Only copies have any.
+    pub(crate) fn highest_stamp(&self) -> Timestamp {
+        let stamp = |step: &Step| if let Step::Add(it, _) = step { it.1 } else { None };
+        self.steps.iter().filter_map(stamp).max().unwrap_or_default()
     }
 
     /// The channels whose tombstones it brings from a backup, with the stamps of those.
@@ -135,15 +127,7 @@ impl WatchChange {
 
     pub(super) fn of(source: Source, steps: impl IntoIterator<Item = Step>) -> Self {
         let (steps, (disarmed, progress)) = (steps.into_iter().collect(), Default::default());
-        Self {
-            steps,
-            disarmed,
-            source,
-            batch: None,
-            fork: Fork::NONE,
-            progress,
-            outcome: ImportOutcome::Known,
-        }
+        Self { steps, disarmed, source, batch: None, progress, outcome: ImportOutcome::Known }
     }
 
     pub(crate) fn is_of_channel(&self) -> bool {

@@ -10,9 +10,9 @@ use super::armed::Armed;
 use super::codec::Codec;
 use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Row, Size};
 use super::slots::{Slot, SlotSet};
+use crate::StorageError;
 use crate::disk::Store;
 use crate::index::SubjectIndex;
-use crate::{StorageError, Timestamp};
 
 /// Stands in the index for all the armed rows of a funding outpoint. A busy channel has too many for one tag.
 pub(super) const CHANNEL: Slot = Slot(Slot::END.0 - 1);
@@ -27,7 +27,6 @@ pub(super) struct Table {
     pub index: SubjectIndex,
     /// New rows get no slot below this one.
     pub floor: Slot,
-    pub highest_stamp: Timestamp,
     /// Those of the slots that hold watched outpoints.
     pub watches: SlotSet,
     /// Those that hold tombstones, and the same with their serials.
@@ -87,7 +86,6 @@ impl Table {
             own: Own::default(),
             own_count: 0,
             floor: Slot(0),
-            highest_stamp: Timestamp::default(),
             watches: SlotSet::default(),
             tombstones: SlotSet::default(),
             tombstones_by_age: BTreeSet::new(),
@@ -118,6 +116,7 @@ impl Table {
         match Key::of(key)? {
             Key::Row(slot) => {
                 let row = Row::decode(bytes)?;
+                store.stamps.follow(row.stamp);
                 let word = self.add(slot, &row).map(|funding| self.funding_word(funding, slot));
                 self.loaded_fundings.extend(word);
                 self.loaded_words.extend(self.index.words(row.item.subjects(), slot.0));
@@ -374,7 +373,6 @@ impl Table {
     fn add(&mut self, slot: Slot, row: &Row) -> Option<OutPoint> {
         self.slots.insert(slot);
         self.head.last_serial = self.head.last_serial.max(row.serial);
-        self.highest_stamp = self.highest_stamp.max(row.stamp);
         match &row.item {
             Item::Watch(_) => self.watches.insert(slot),
             Item::Armed(armed) => {

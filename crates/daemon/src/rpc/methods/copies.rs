@@ -82,10 +82,7 @@ pub(super) const METHODS: &[Method] = &[
             "package",
             Kind::Object,
             "an entry of `listpackages`, or only its `record`. After all of a snapshot's entries, \
-             `{restored: store}` tells the node that it has had them. With `fork: POSITION` in an \
-             entry, the calls that this store took after that position count as later than it. \
-             Without it, all of a group's do. With `overlaps: true` too, they do only if their \
-             stamps say so, or its stamp is ahead of the clock",
+             `{restored: store}` tells the node that it has had them.",
         )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
                  `superseded` if it has a later package that ends it, or `buried` if it has ended \
@@ -212,7 +209,7 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     struct Imported {
         outcome: &'static str,
     }
-    let Exported { bytes, fork, overlaps } = match args.required("package") {
+    let Exported(bytes) = match args.required("package") {
         Err(_) if let Ok(restored) = args.required::<Restored>("package") => {
             return Ok(Plan::task(async |backend| {
                 restored.note(&backend).await?;
@@ -224,12 +221,9 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
     let call = match Ancestor::decode(&bytes) {
         Some(ancestor) => Call::ImportAncestor(ancestor.map_err(not_a_record)?),
         None if let Some(change) = WatchChange::import(&bytes) => {
-            Call::Watch(change.map_err(not_a_record)?.forked_at(fork).overlapping(overlaps))
+            Call::Watch(change.map_err(not_a_record)?)
         }
-        None => {
-            let import = Import::decode(&bytes).map_err(not_a_record)?;
-            Call::Import(Box::new(import.forked_at(fork).overlapping(overlaps)))
-        }
+        None => Call::Import(Box::new(Import::decode(&bytes).map_err(not_a_record)?)),
     };
     Ok(Plan::submit(call, |reply| match reply {
         Reply::Saved(SavedReply::Imported(outcome)) => {
@@ -436,12 +430,8 @@ impl FromArg for Options {
     }
 }
 
-/// The `record` of an entry, and its `fork`.
-struct Exported {
-    bytes: Vec<u8>,
-    fork: Option<u64>,
-    overlaps: bool,
-}
+/// The `record` of an entry.
+struct Exported(Vec<u8>);
 
 impl FromArg for Exported {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
@@ -449,19 +439,13 @@ impl FromArg for Exported {
         struct Listed<'a> {
             #[serde(borrow)]
             record: &'a RawValue,
-            fork: Option<u64>,
-            #[serde(default)]
-            overlaps: bool,
         }
         // The parser's error for a string would quote all of it.
         let listed =
             json.get().starts_with('{').then(|| serde_json::from_str::<Listed>(json.get()).ok());
-        let Listed { record, fork, overlaps } =
-            listed.flatten().unwrap_or(Listed { record: json, fork: None, overlaps: false });
+        let record = listed.flatten().map_or(json, |listed| listed.record);
         let bytes = faster_hex::hex_decode_vec(String::from_arg(record)?.as_bytes());
-        bytes
-            .map(|bytes| Self { bytes, fork, overlaps })
-            .map_err(|_| not_a_record("not hexadecimal"))
+        bytes.map(Self).map_err(|_| not_a_record("not hexadecimal"))
     }
 }
 

@@ -14,7 +14,6 @@ use super::log;
 use crate::Import;
 use crate::calls::Calls;
 use crate::context::Context;
-use crate::fork::Fork;
 use crate::reconciler::Reconciler;
 use crate::record::Record;
 
@@ -66,11 +65,7 @@ impl Calls {
                 && let Ok(mut body) = reconciler.records.read(slot)
             {
                 body.replaces.clear();
-                let import = Import {
-                    body,
-                    record_state: reconciler.record_state(slot, cx.chain),
-                    fork: Fork::NONE,
-                };
+                let import = Import { body, record_state: reconciler.record_state(slot, cx.chain) };
                 let draft = self.adopt(import, true, reconciler, cx);
                 let propose = |it| self.propose_draft(it, Some(serial), None, reconciler, cx);
                 is_on_its_way |= draft.and_then(propose).is_ok();

@@ -16,7 +16,7 @@ use super::{BYTES_PER_NOTE, log};
 use crate::calls::apply::{Added, add, admit, offer_added, progress_before};
 use crate::calls::draft::{PendingRecord, Then, keep_ancestors};
 use crate::calls::effects::Save;
-use crate::calls::horizon::{Lateness, Position, is_unknown_to, rise_above_kin};
+use crate::calls::horizon::{Lateness, Position, is_unknown_to, restamp_if_overtaken};
 use crate::calls::relations::Handle;
 use crate::calls::request::{ImportOutcome, Request};
 use crate::calls::stop::Stop;
@@ -26,7 +26,6 @@ use crate::catalog::{Entry, RecordSlot};
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
-use crate::fork::Fork;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Submitter};
 use crate::{CallId, Import, Reply, StorageError};
@@ -213,8 +212,7 @@ impl Calls {
             self.member.adoption.in_line += 1;
             body.record.is_verified &= !cx.is_builder;
             let (submitter, is_fired) = (body.record.submitter, body.record.fuse.is_some());
-            let request =
-                Request::Import(Box::new(Import { body, record_state, fork: Fork::NONE }));
+            let request = Request::Import(Box::new(Import { body, record_state }));
             let mut footprint = self.footprint(&request);
             footprint.is_wallets = submitter == Submitter::Wallet && !is_fired;
             let (id, position) = (CallId(0), Position::default());
@@ -244,7 +242,7 @@ impl Calls {
             };
             return import::draft(import, &survey, is_parked, reconciler, cx);
         }
-        let Import { mut body, record_state, fork } = import;
+        let Import { mut body, record_state } = import;
         if self.member.disarmed.covers(&body.record) {
             return stop(ImportOutcome::Superseded);
         }
@@ -267,12 +265,12 @@ impl Calls {
             return stop(ImportOutcome::Known);
         }
         if !body.record.is_remainder {
-            rise_above_kin(&mut body.record, catalog);
+            restamp_if_overtaken(&mut body.record, &reconciler.records, cx.clock);
         }
         if survey.precedes_adopted {
             reconciler.log_requests.note_overtaken(&body.record);
         }
-        import::draft(Import { body, record_state, fork }, &survey, is_parked, reconciler, cx)
+        import::draft(Import { body, record_state }, &survey, is_parked, reconciler, cx)
     }
 
     /// Returns a parked record if it is still to be adopted, and otherwise drops it.

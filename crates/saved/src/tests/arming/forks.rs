@@ -28,11 +28,6 @@ impl Rig {
         self.finish();
     }
 
-    /// With right clocks a lone node needs no fork. A group must be told that a backup is its own.
-    fn fork_of_a_group(&self) -> Option<u64> {
-        self.log.is_some().then(|| self.saved.highest_index())
-    }
-
     /// The state of `tx`, which must be the same after a restart and in the next backup.
     fn lasting_state(&mut self, tx: &Tx) -> Option<PackageState> {
         let (state, mut next) = (self.state(tx), Rig { now: self.now + 9 * HOUR, ..rig() });
@@ -61,19 +56,26 @@ fn calls_after_a_loss_follow_a_backup_whose_clock_was_fast() {
         rig.change(unwatch());
         rig.answer(Request::Abandon(payment.txid()));
     };
-    for (fork, delay) in [(Some(0), 2 * HOUR), (None, Duration::ZERO)] {
+    for delay in [2 * HOUR, Duration::ZERO] {
         for (is_kept, is_by_txid) in [(true, true), (true, false), (false, true), (false, false)] {
             for [mut fast, mut new] in twins(|_| {}) {
                 fast.skew = HOUR / 12;
-                let [adding, removing] =
-                    if is_kept { [&mut new, &mut fast] } else { [&mut fast, &mut new] };
-                add(adding);
-                remove(removing, is_by_txid);
+                if is_kept {
+                    remove(&mut fast, is_by_txid)
+                } else {
+                    add(&mut fast)
+                };
+                new.take_key_of(&fast);
+                if is_kept {
+                    add(&mut new)
+                } else {
+                    remove(&mut new, is_by_txid)
+                };
                 new.skew = delay;
-                new.restore_at(fork, &fast.backup());
+                new.restore(&fast.backup());
                 let states = [&tx, &payment].map(|tx| new.lasting_state(tx).is_some());
                 let rows = usize::from(is_kept);
-                assert_eq!((states, new.rows()), ([is_kept; 2], (rows, rows)), "{fork:?}");
+                assert_eq!((states, new.rows()), ([is_kept; 2], (rows, rows)), "{delay:?}");
             }
         }
     }
@@ -98,8 +100,7 @@ fn an_old_disk_takes_every_change_of_its_later_backup() {
             }
             home.change(disarm());
             old.now = home.now;
-            let fork = (!skew.is_zero()).then(|| old.saved.highest_index());
-            old.restore_at(fork.or(old.fork_of_a_group()), &home.backup());
+            old.restore(&home.backup());
             let states = [&resent, &bump, &abandoned, &bumped, &tx].map(|tx| old.lasting_state(tx));
             assert_eq!(states, [Some(Pooled), Some(Pooled), None, None, None]);
             assert_eq!(old.saved.nearest_deadline(), Some(6));
@@ -112,7 +113,7 @@ fn a_channel_s_tombstone_ends_what_has_fired_after_it_and_nothing_that_fired_bef
     let first = justice(1_000).build();
     for (had_fired, is_reversed) in [(false, false), (true, false), (true, true)] {
         for [mut home, mut old] in twins(|rig| rig.arm(of_channel(justice))) {
-            // The stamp of that firing is above the tombstone's.
+            // The clock of that firing is ahead of the tombstone's.
             home.skew = HOUR;
             had_fired.then(|| home.mine_the_cheat());
             home.skew = Duration::ZERO;
@@ -122,10 +123,10 @@ fn a_channel_s_tombstone_ends_what_has_fired_after_it_and_nothing_that_fired_bef
             let mut backup = home.backup();
             is_reversed.then(|| backup.reverse());
             old.now = home.now;
-            let forks = [&home, &old].map(Rig::fork_of_a_group);
+            old.take_key_of(&home);
             old.mine_the_cheat();
-            for (mut rig, fork) in [home, old].into_iter().zip(forks) {
-                rig.restore_at(fork, &backup);
+            for mut rig in [home, old] {
+                rig.restore(&backup);
                 assert_eq!(rig.lasting_state(&first), had_fired.then_some(Pooled));
             }
         }
@@ -139,10 +140,11 @@ fn a_channel_s_tombstone_spares_the_firing_of_a_later_arming() {
             home.skew = skew;
             home.change(disarm());
             new.now = home.now;
+            new.take_key_of(&home);
             new.arm(of_channel(justice));
             new.skew = 2 * HOUR;
             new.mine_the_cheat();
-            new.restore_at((!skew.is_zero()).then_some(0), &home.backup());
+            new.restore(&home.backup());
             assert_eq!(new.lasting_state(&justice(1_000).build()), Some(Pooled));
         }
     }
@@ -161,10 +163,9 @@ fn a_restored_bump_ends_a_second_firing_although_it_leaves_out_the_fee_coin() {
             home.finish();
             home.answer(lone(&justice(9_500).build()));
             old.now = home.now + HOUR;
-            let fork = old.fork_of_a_group();
             old.mine(&[]);
             old.finish();
-            old.restore_at(fork, &home.backup());
+            old.restore(&home.backup());
             assert_eq!(old.lasting_state(&funded(1_000).build()), None, "{is_awaited} {had_fired}");
         }
     }
@@ -185,7 +186,7 @@ fn a_later_backup_ends_what_a_bump_had_although_that_has_ended_too() {
             let mut new = Rig { now: home.now, ..rig() };
             new.restore(&[home.backup(), old.backup()].concat());
             old.now = home.now;
-            old.restore_at(old.fork_of_a_group(), &home.backup());
+            old.restore(&home.backup());
             assert_eq!([&mut old, &mut new].map(|rig| rig.lasting_state(&first)), [None; 2]);
         }
     }
@@ -197,11 +198,14 @@ fn an_arming_and_a_bump_keep_their_order_across_a_fork() {
     for is_armed_last in [true, false] {
         for [mut fast, mut new] in twins(Rig::settle) {
             fast.skew = HOUR;
-            let [arming, bumping] =
-                if is_armed_last { [&mut new, &mut fast] } else { [&mut fast, &mut new] };
-            arming.arm(ladder(locked, 50));
-            bumping.answer(lone(&spend(&[coin(7)], 5_500).build()));
-            new.restore_at(Some(0), &fast.backup());
+            let call = |rig: &mut Rig, is_arming| match is_arming {
+                true => rig.arm(ladder(locked, 50)),
+                false => _ = rig.answer(lone(&spend(&[coin(7)], 5_500).build())),
+            };
+            call(&mut fast, !is_armed_last);
+            new.take_key_of(&fast);
+            call(&mut new, is_armed_last);
+            new.restore(&fast.backup());
             assert_eq!(new.lasting_state(&locked(1_000).build()), is_armed_last.then_some(Armed));
         }
     }

@@ -3,11 +3,11 @@
 mod deadlines;
 mod endings;
 mod forks;
-mod lifts;
 mod losses;
 mod orders;
 mod parents;
 mod repeats;
+mod restored;
 mod restoring;
 mod stamps;
 mod telling;
@@ -100,18 +100,10 @@ impl Rig {
     }
 
     pub(super) fn restore(&mut self, backup: &[Vec<u8>]) {
-        self.restore_at(None, backup);
-    }
-
-    fn restore_at(&mut self, fork: Option<u64>, backup: &[Vec<u8>]) {
         for bytes in backup {
             match WatchChange::import(bytes) {
-                Some(change) => self.change(change.unwrap().forked_at(fork)),
-                None => {
-                    _ = self.answer(Request::Import(Box::new(
-                        Import::decode(bytes).unwrap().forked_at(fork),
-                    )))
-                }
+                Some(change) => self.change(change.unwrap()),
+                None => _ = self.answer(Request::Import(Box::new(Import::decode(bytes).unwrap()))),
             }
         }
         self.finish();

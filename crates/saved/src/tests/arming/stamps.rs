@@ -32,11 +32,6 @@ fn a_bump_ends_an_armed_ladder_whose_stamp_is_far_ahead() {
             (None, (0, 0)),
             "{has_parent} {form}"
         );
-
-        let unrelated = spend(&[coin(9)], 1_000).build();
-        rig.answer(lone(&unrelated));
-        let Timestamp(stamp_us) = rig.status(unrelated.txid()).unwrap().timestamp;
-        assert!(stamp_us <= rig.now.as_micros(), "an unrelated call has left the clock");
     }
 }
 
@@ -55,6 +50,36 @@ fn arming_a_saved_package_ends_only_what_its_submission_did() {
         new.restore(&[home.backup(), older].concat());
         for mut rig in [home, new] {
             assert_eq!((rig.state(&first), rig.state(&cheap)), (Some(Pooled), None));
+        }
+    }
+}
+
+#[test]
+fn every_call_follows_all_that_its_node_has_met_even_if_the_store_has_lost_that() {
+    let stamp_of_next = |rig: &mut Rig, number| {
+        let payment = spend(&[coin(number)], 1_000).build();
+        rig.answer(lone(&payment));
+        rig.status(payment.txid()).unwrap().timestamp
+    };
+    for is_row in [true, false] {
+        let mut fast = Rig { skew: HOUR, ..rig() };
+        if is_row {
+            fast.change(watch())
+        } else {
+            _ = stamp_of_next(&mut fast, 1)
+        };
+        let highest = fast.saved.highest_stamp();
+        for way in 0..3 {
+            let mut rig = rig();
+            match way {
+                0 => rig.restore(&fast.backup()),
+                1 => rig.take_key_of(&fast),
+                _ => {
+                    rig.disk = Arc::new(fast.disk.records().into_iter().collect());
+                    rig.restart();
+                }
+            }
+            assert!(stamp_of_next(&mut rig, 9) > highest, "{is_row} {way}");
         }
     }
 }

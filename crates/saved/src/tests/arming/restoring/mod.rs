@@ -132,20 +132,20 @@ impl World {
         Rig { skew: Duration::from_secs(600), ..if self.is_group { Rig::leader() } else { rig() } }
     }
 
-    /// Another node, which has had the first `count` calls, and is then started beside `rig`.
-    fn old_disk(&mut self, count: usize, rig: &Rig) -> (Rig, u64) {
+    /// Another node, which has had the first `count` calls, and is then started beside the key of `rig`.
+    fn old_disk(&mut self, count: usize, rig: &Rig) -> Rig {
         let mut old = self.empty();
         for call in &self.calls[..count] {
             assert!(call.make(&mut old));
             old.finish();
         }
-        let fork = old.saved.highest_index();
+        old.disk.raise_ceiling(rig.disk.ceiling());
         old.now = old.now.max(rig.now);
         self.restart(&mut old);
         if old.chain.tip().height < rig.chain.tip().height {
             old.mine_the_cheat();
         }
-        (old, fork)
+        old
     }
 
     fn judge(&self, rig: &mut Rig, models: &[Model], when: &str) -> Result<Vec<bool>, String> {
@@ -171,7 +171,7 @@ fn run(seed: u64) -> Result<(), String> {
     world.call(&mut first, 2);
     let shared = world.calls.len();
     world.story.push("COPY".into());
-    let (mut home, mut backups) = (world.old_disk(shared, &first).0, Vec::new());
+    let (mut home, mut backups) = (world.old_disk(shared, &first), Vec::new());
     for number in 0..2 {
         world.call(&mut home, 3);
         backups.push((number, home.backup()));
@@ -179,19 +179,19 @@ fn run(seed: u64) -> Result<(), String> {
     }
     let kept = if world.rng.random() { shared } else { 0 };
     world.story.push(format!("BACK TO {kept}"));
-    let ((mut rig, fork), lost) = (world.old_disk(kept, &home), world.calls.len());
+    let (mut rig, lost) = (world.old_disk(kept, &home), world.calls.len());
     backups.push(backups.choose(&mut world.rng).unwrap().clone());
     backups.shuffle(&mut world.rng);
     for (number, backup) in &backups {
         world.call(&mut rig, 2);
         world.story.push(format!("RESTORE {number}"));
-        rig.restore_at(Some(fork), backup);
+        rig.restore(backup);
     }
 
     let models = Vec::from_iter(Model::outcomes(&world.calls, lost));
     let held = world.judge(&mut rig, &models, "after the restores")?;
     world.restart(&mut rig);
-    let (mut next, _) = world.old_disk(0, &rig);
+    let mut next = world.old_disk(0, &rig);
     next.restore(&rig.backup());
     for (rig, when) in [(&mut rig, "after a restart"), (&mut next, "in the next backup")] {
         if world.judge(rig, &models, when)? != held {

@@ -8,8 +8,8 @@ use crate::record::{Record, Terms};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
-fn import(bytes: &[u8], fork: u64) -> Request {
-    Request::Import(Box::new(Import::decode(bytes).unwrap().forked_at(Some(fork))))
+fn import(bytes: &[u8]) -> Request {
+    Request::Import(Box::new(Import::decode(bytes).unwrap()))
 }
 
 fn payment(fee_sat: u64) -> TxBuilder {
@@ -49,8 +49,9 @@ fn a_kill_after_any_write_of_a_restore_leaves_the_order_for_the_next_backup() {
     fast.answer(submitted(ladder(payment, 0), 500));
     for writes in 0..6 {
         let mut new = rig();
+        new.take_key_of(&fast);
         [&cheap, &dear, &dear].into_iter().for_each(|tx| _ = new.answer(lone(tx)));
-        new.call(import(&fast.backup()[0], 0));
+        new.call(import(&fast.backup()[0]));
         for _ in 0..writes {
             new.with(Saved::handle_timeout);
             new.sync();
@@ -58,7 +59,7 @@ fn a_kill_after_any_write_of_a_restore_leaves_the_order_for_the_next_backup() {
         new.restart();
         let stamps = BTreeMap::from_iter(new.summary().into_iter().map(|it| (it.1, it.2)));
         assert_eq!(stamps.last_key_value().map(|(_, is_wanted)| *is_wanted), Some(true));
-        new.restore_at(Some(0), &fast.backup());
+        new.restore(&fast.backup());
         let mut next = rig();
         next.restore(&new.backup());
         assert_eq!([&first, &cheap, &dear].map(|tx| next.state(tx)), [None, None, Some(Pooled)]);
@@ -66,22 +67,23 @@ fn a_kill_after_any_write_of_a_restore_leaves_the_order_for_the_next_backup() {
 }
 
 #[test]
-fn an_import_whose_lift_cannot_be_written_fails_and_ends_nothing() {
+fn an_import_that_cannot_be_written_fails_and_ends_nothing() {
     let (mut fast, mut new, tx) = (Rig { skew: MINUTE, ..rig() }, rig(), payment(900).build());
     fast.answer_after(0, Request::Abandon(tx.txid()));
     new.answer(lone(&tx));
     new.is_disk_full = true;
-    assert!(matches!(new.answer(import(&fast.backup()[0], 0)), Reply::StorageFailed(_)));
+    assert!(matches!(new.answer(import(&fast.backup()[0])), Reply::StorageFailed(_)));
     assert_eq!(new.state(&tx), Some(Pooled));
 }
 
 #[test]
-fn a_call_does_not_overtake_a_waiting_import_of_its_batch() {
+fn a_call_does_not_overtake_an_import_of_its_batch() {
     let (mut fast, mut new) = (Rig { skew: MINUTE, ..rig() }, rig());
     let [own, imported] = [900, 5_000].map(|fee_sat| payment(fee_sat).build());
     fast.answer(lone(&imported));
+    new.take_key_of(&fast);
     new.answer(lone(&own));
-    for request in [import(&fast.backup()[0], 0), Request::Abandon(imported.txid())] {
+    for request in [import(&fast.backup()[0]), Request::Abandon(imported.txid())] {
         new.call_in(Sequence { batch: Some(crate::BatchId(1)), ..Sequence::default() }, request);
     }
     new.settle();
@@ -89,23 +91,26 @@ fn a_call_does_not_overtake_a_waiting_import_of_its_batch() {
 }
 
 #[test]
-fn in_a_group_every_call_is_later_than_an_import_from_elsewhere() {
+fn a_group_orders_an_import_from_elsewhere_by_its_stamp() {
     let (kept, ended) = (payment(900).build(), spend(&[coin(2)], 900).build());
-    let (mut group, armed) = (Rig::leader(), justice(2_000).build());
-    [&kept, &ended].into_iter().for_each(|tx| _ = group.answer(lone(tx)));
-    group.answer(Request::Abandon(ended.txid()));
-    group.arm(package(&armed));
-    let mut other = Rig { now: group.now + MINUTE, ..rig() };
-    [&kept, &ended].into_iter().for_each(|tx| _ = other.answer(lone(tx)));
-    other.answer(Request::Abandon(kept.txid()));
-    other.change(disarm());
-    group.now = other.now + MINUTE;
-    group.restore(&other.backup());
-    let mut next = Rig { now: group.now, ..rig() };
-    next.restore(&group.backup());
-    for mut rig in [group, next] {
-        let states = [&kept, &ended, &armed].map(|tx| rig.state(tx));
-        assert_eq!(states, [Some(Pooled), None, Some(Armed)]);
+    let armed = justice(2_000).build();
+    for (group_s, other_s, states) in
+        [(120, 0, [Some(Pooled), None, Some(Armed)]), (0, 120, [None, Some(Pooled), None])]
+    {
+        let mut group = Rig { skew: Duration::from_secs(group_s), ..Rig::leader() };
+        [&kept, &ended].into_iter().for_each(|tx| _ = group.answer(lone(tx)));
+        group.answer(Request::Abandon(ended.txid()));
+        group.arm(package(&armed));
+        let mut other = Rig { skew: Duration::from_secs(other_s), ..rig() };
+        [&kept, &ended].into_iter().for_each(|tx| _ = other.answer(lone(tx)));
+        other.answer(Request::Abandon(kept.txid()));
+        other.change(disarm());
+        group.restore(&other.backup());
+        let mut next = Rig { now: group.now, ..rig() };
+        next.restore(&group.backup());
+        for mut rig in [group, next] {
+            assert_eq!([&kept, &ended, &armed].map(|tx| rig.state(tx)), states);
+        }
     }
 }
 
@@ -118,17 +123,18 @@ fn a_package_that_is_sent_again_after_a_loss_ends_no_armed_record_of_the_backup(
     for mut new in lone_and_leader() {
         new.now = home.now;
         new.answer(lone(&tx));
-        new.restore_at(Some(0), &home.backup());
+        new.restore(&home.backup());
         assert_eq!(new.state(&sweep(1_000).build()), Some(Armed));
     }
 }
 
 #[test]
-fn a_bump_that_is_lifted_twice_still_ends_a_restored_arming() {
+fn a_bump_ends_a_restored_arming_although_the_backup_has_it_armed_too() {
     let (mut fast, bump) = (Rig { skew: MINUTE, ..rig() }, justice(2_500).build());
     fast.arm(ladder(justice, 50));
     fast.arm(package(&bump));
     let mut group = Rig::leader();
+    group.take_key_of(&fast);
     group.send(&[&cheat(), &bump]);
     group.commit();
     // Its rows are not checked until both are in.
@@ -165,12 +171,24 @@ fn an_arming_follows_another_of_the_same_transaction_whatever_the_clock() {
 
 #[test]
 fn a_repeat_is_read_with_or_without_the_index_of_its_first_call() {
-    for (first_index, tail) in [(0, &[11, 8, 5, 0, 0, 0, 0, 0, 0, 0, 0][..]), (7, &[7, 0])] {
-        let record = Record::new(Timestamp(9), Terms::Payment, [payment(900).build()].into());
-        let record = Record { repeats_since: Timestamp(5), first_index, ..record };
-        let bytes = Body::new(record, Default::default()).encode();
-        assert!(bytes.ends_with(tail));
-        let read = Body::decode(&bytes).unwrap().record;
-        assert_eq!((read.repeats_since, read.first_index), (Timestamp(5), first_index));
+    let record = Record::new(Timestamp(9), Terms::Payment, [payment(900).build()].into());
+    let record = Record { repeats_since: Timestamp(5), ..record };
+    let bytes = Body::new(record, Default::default()).encode();
+    let head = bytes.strip_suffix(&[11, 8, 5, 0, 0, 0, 0, 0, 0, 0, 0]).unwrap();
+    for bytes in [&bytes, &[head, &[11, 9, 5, 0, 0, 0, 0, 0, 0, 0, 7, 0]].concat()] {
+        assert_eq!(Body::decode(bytes).unwrap().record.repeats_since, Timestamp(5));
+    }
+}
+
+#[test]
+fn an_import_whose_stamp_leaves_no_room_for_later_calls_is_refused() {
+    for (stamp, is_taken) in [(Timestamp::MAX_IMPORTED, true), (Timestamp(u64::MAX), false)] {
+        let record = Record::new(stamp, Terms::Payment, [payment(900).build()].into());
+        let body = Body::new(record, Default::default());
+        let record = crate::Export::new(body, Default::default(), Vec::new()).bytes;
+        let rig = rig();
+        let armed = package(&justice(900).build()).vet(&rig.pool, &rig.chain).unwrap().unwrap();
+        let row = WatchChange::import(&armed.export(stamp)).unwrap();
+        assert_eq!([Import::decode(&record).is_ok(), row.is_ok()], [is_taken; 2]);
     }
 }

@@ -1,0 +1,66 @@
+//! The one order of calls.
+//!
+//! Every call, row and firing takes its stamp here, above all that this node has given or met. No saved stamp ever
+//! changes. The driver keeps the highest outside the store, as its [ceiling](crate::SavedReader::ceiling), so a call
+//! that is made after a loss follows every backup, whatever the clock has done.
+//!
+//! Stamps may be far ahead of the clock, so the difference of two is no span of time.
+
+use std::cell::Cell;
+
+use ferro_wire::Clock;
+
+/// A call's place among all calls: its time in microseconds since 1970, or more if an earlier stamp was as high.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timestamp(pub u64);
+
+/// Gives out stamps.
+#[derive(Debug)]
+pub(crate) struct Stamps {
+    highest: Cell<Timestamp>,
+    highest_imported: Cell<Timestamp>,
+}
+
+impl Timestamp {
+    /// No clock gives a higher one. An import that had one could leave no room for the calls after it.
+    pub(crate) const MAX_IMPORTED: Self = Self(1 << 62);
+
+    pub(crate) fn at(clock: Clock) -> Self {
+        Self(clock.unix_ms * 1_000)
+    }
+
+    pub(crate) fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl Stamps {
+    pub fn above(ceiling: Timestamp) -> Self {
+        Self { highest: ceiling.into(), highest_imported: Cell::default() }
+    }
+
+    pub fn take(&self, clock: Clock) -> Timestamp {
+        self.highest.set(self.highest().next().max(Timestamp::at(clock)));
+        self.highest()
+    }
+
+    /// Has all later stamps follow one that is from the disk or the log.
+    pub fn follow(&self, stamp: Timestamp) {
+        self.highest.set(self.highest().max(stamp));
+    }
+
+    /// The same for one from a backup.
+    pub fn follow_import(&self, stamp: Timestamp) {
+        self.highest_imported.set(self.highest_imported().max(stamp));
+        self.follow(stamp);
+    }
+
+    pub fn highest(&self) -> Timestamp {
+        self.highest.get()
+    }
+
+    /// How far the backups go that this run has been given.
+    pub fn highest_imported(&self) -> Timestamp {
+        self.highest_imported.get()
+    }
+}
