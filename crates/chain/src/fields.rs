@@ -57,16 +57,27 @@ impl<'a> Fields<'a> {
     /// Bitcoin's CompactSize. Nothing is allocated on its word.
     #[inline]
     pub fn count(&mut self) -> Result<u32, DecodeError> {
-        let (count, least) = match self.array()? {
-            [0xfd] => (u64::from(u16::from_le_bytes(self.array()?)), 0xfd),
-            [0xfe] => (u64::from(self.u32()?), 1 << 16),
-            [0xff] => (u64::from_le_bytes(self.array()?), 1 << 32),
-            [count] => return Ok(count.into()),
+        match self.array()? {
+            [count @ ..0xfd] => Ok(count.into()),
+            [mark] => self.clone().long_count(mark).map(|(count, rest)| {
+                *self = rest;
+                count
+            }),
+        }
+    }
+
+    /// It takes a copy, so that callers can keep their own in registers.
+    #[cold]
+    fn long_count(mut self, mark: u8) -> Result<(u32, Self), DecodeError> {
+        let (count, least) = match mark {
+            0xfd => (u64::from(u16::from_le_bytes(self.array()?)), 0xfd),
+            0xfe => (u64::from(self.u32()?), 1 << 16),
+            _ => (self.u64()?, 1 << 32),
         };
         if count < least {
             return Err(DecodeError::NonCanonicalCount);
         }
-        u32::try_from(count).map_err(|_| DecodeError::Truncated)
+        Ok((u32::try_from(count).map_err(|_| DecodeError::Truncated)?, self))
     }
 
     /// Bytes behind their length.

@@ -32,6 +32,12 @@ impl KeyedHasher {
         let (halves, _) = id.as_ref().as_chunks();
         self.hash(&(u128::from_le_bytes(halves[0]), u128::from_le_bytes(halves[1])))
     }
+
+    /// The same for an outpoint.
+    #[inline]
+    pub fn hash_outpoint(&self, outpoint: &bitcoin::OutPoint) -> u64 {
+        self.hash(&(self.hash_id(&outpoint.txid), outpoint.vout))
+    }
 }
 
 impl BuildHasher for KeyedHasher {

@@ -13,6 +13,7 @@ const DISTANCE: usize = 16;
 const CACHE_LINE_BYTES: usize = 64;
 /// Covers a transaction's count of shares, its ids and its sizes.
 const ID_BYTES: usize = 104;
+const HEAD_BYTES: usize = ID_BYTES + 128;
 /// Further into a long transaction, the processor's own prefetcher has caught on.
 const LEADING_BYTES: usize = 1_024;
 
@@ -34,6 +35,12 @@ pub fn with_inputs(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
 /// Each of `txs`, with its bytes in the cache.
 pub fn with_bytes(txs: &[Tx]) -> impl ExactSizeIterator<Item = &Tx> {
     ids_and_then(txs, bytes)
+}
+
+/// `txs` in slices of [`BATCH`], each with its bytes in the cache.
+pub fn in_batches(txs: &[Tx]) -> impl Iterator<Item = &[Tx]> {
+    let mut fetched = with_bytes(txs);
+    txs.chunks(BATCH).inspect(move |batch| fetched.by_ref().take(batch.len()).for_each(drop))
 }
 
 /// Drops `txs`, whose counts of shares are each a cache miss.
@@ -71,6 +78,12 @@ pub fn touch_ids<'a>(batch: impl IntoIterator<Item = &'a Tx>) {
 #[inline]
 pub fn ids(tx: &Tx) {
     span(tx.address(), ID_BYTES);
+}
+
+/// The same with as many of its bytes as a payment has before its witnesses. It need not know its sizes for that.
+#[inline]
+pub fn head(tx: &Tx) {
+    span(tx.address(), HEAD_BYTES);
 }
 
 /// Asks for the bytes of `tx`, whose sizes should be in the cache.

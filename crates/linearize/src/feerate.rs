@@ -42,7 +42,7 @@ impl FeeRate {
 
     /// The difference of the two ratios times both sizes. It needs at most 97 bits.
     #[inline]
-    pub(crate) fn lead_over(self, other: Self) -> i128 {
+    pub fn lead_over(self, other: Self) -> i128 {
         i128::from(self.fee) * i128::from(other.size)
             - i128::from(other.fee) * i128::from(self.size)
     }

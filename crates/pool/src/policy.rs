@@ -39,7 +39,7 @@ pub(crate) fn check_timeless(tx: &Tx, limits: &Limits) -> Result<(), Refusal> {
 
 /// What is asked only of a transaction that no node has acknowledged. One that was, before this rule, must still confirm.
 pub(crate) fn check_unsaved(tx: &Tx) -> Result<(), Refusal> {
-    let Some(input) = tx.inputs().position(|input| ends_in_small_number(&input)) else {
+    let Some(input) = tx.script_sigs().position(ends_in_small_number) else {
         return Ok(());
     };
     let detail = format!("input {input}: a signature script must not end in a small number");
@@ -129,8 +129,8 @@ pub(crate) fn check_keys(tx: &Tx, spent: &[Coin]) -> Result<(), Refusal> {
 }
 
 /// A block's rules take such a number for the empty script. They stay so, since a stored chain may hold one.
-fn ends_in_small_number(input: &Input) -> bool {
-    let last = bitcoin::Script::from_bytes(input.script_sig).instructions().last();
+fn ends_in_small_number(script_sig: &[u8]) -> bool {
+    let last = bitcoin::Script::from_bytes(script_sig).instructions().last();
     matches!(last, Some(Ok(step)) if step.opcode().is_some() && step.script_num().is_some())
 }
 

@@ -10,6 +10,9 @@ use super::{CheckedTxs, NextTip, TipChange, UndoneBlock};
 use crate::store::BlockReader;
 use crate::{Block, BlockError, BlockHash, ChainStore, Commit, Step, StoreError, Tip, Verifier};
 
+/// Undone blocks are read several times, so those that are together about as long as one full block stay in memory.
+const HELD_UNDONE_BYTES: u64 = 64 << 20;
+
 /// Work that is too long for the main loop. Run it, and give the outcome to
 /// [`Chain::finish`](super::Chain::finish). Jobs may run at the same time and finish in any order.
 pub struct ChainJob(pub(super) Work);
@@ -144,10 +147,10 @@ impl Move {
         let first_step = self.coins.unsaved.len();
         let top = self.base.height + self.disconnect.len() as u32;
         let (mut disconnected, mut connected) = (Vec::new(), Vec::new());
+        let undone_bytes: u64 = self.disconnect.iter().map(|reader| reader.size).sum();
+        let has_room = self.disconnect.len() == 1 || undone_bytes <= HELD_UNDONE_BYTES;
         for (below, reader) in (0..).zip(&self.disconnect) {
-            // It will be read several times, and there is room for one block.
-            let is_alone = self.disconnect.len() == 1;
-            let reader = if is_alone { BlockReader::of(reader.block()?) } else { reader.clone() };
+            let reader = if has_room { BlockReader::of(reader.block()?) } else { reader.clone() };
             let block = Arc::new(UndoneBlock::new(reader)?);
             self.coins.unsaved.push(Step::Disconnect(top - below, block.clone()));
             disconnected.insert(0, block);

@@ -112,7 +112,8 @@ impl StoredBody for Block {
     }
 
     fn transactions(&self, indexes: Range<u32>) -> Result<Vec<Tx>, StoreError> {
-        Ok(self.txs()[indexes.start as usize..indexes.end as usize].to_vec())
+        let txs = &self.txs()[indexes.start as usize..indexes.end as usize];
+        Ok(crate::prefetch::with_ids(txs).cloned().collect())
     }
 }
 

@@ -7,7 +7,7 @@ use bitcoin::{BlockHash, OutPoint, Txid};
 
 use super::BlockReader;
 use crate::hashing::KeyedHasher;
-use crate::{PositionTable, StoreError, Tx};
+use crate::{PositionTable, StoreError, Tx, prefetch};
 
 /// What is read at a time by those who go through a whole block: about 1.5 MB.
 const PIECE_TXS: u32 = 4_096;
@@ -52,23 +52,31 @@ impl UndoneBlock {
         let (mut txids, mut spent, mut size_bytes) = (Vec::new(), Vec::new(), 0);
         let mut output_counts = Vec::with_capacity(reader.tx_count() as usize);
         for piece in pieces(reader.tx_count()) {
-            for tx in reader.transactions(piece)? {
-                let is_older = |coin: &OutPoint| {
-                    let is_parent = |at| txids[at as usize] == coin.txid;
-                    !tx.is_coinbase()
-                        && positions.find(hasher.hash(&coin.txid), is_parent).is_none()
-                };
-                spent.extend(tx.outpoints().filter(is_older));
-                positions.insert(hasher.hash(&tx.txid()), txids.len() as u32, |_| false);
-                txids.push(tx.txid());
-                output_counts.push(tx.output_count() as u32);
-                size_bytes += u64::from(tx.size());
+            for batch in prefetch::in_batches(&reader.transactions(piece)?) {
+                for tx in batch {
+                    positions.prefetch(hasher.hash_id(&tx.txid()));
+                    tx.outpoints().for_each(|coin| positions.prefetch(hasher.hash_id(&coin.txid)));
+                }
+                for tx in batch {
+                    let is_older = |coin: &OutPoint| {
+                        let is_parent = |at| txids[at as usize] == coin.txid;
+                        !tx.is_coinbase()
+                            && positions.find(hasher.hash_id(&coin.txid), is_parent).is_none()
+                    };
+                    spent.extend(tx.outpoints().filter(is_older));
+                    positions.insert(hasher.hash_id(&tx.txid()), txids.len() as u32, |_| false);
+                    txids.push(tx.txid());
+                    output_counts.push(tx.output_count() as u32);
+                    size_bytes += u64::from(tx.size());
+                }
             }
         }
         spent.shrink_to_fit();
         let mut spent_positions = PositionTable::with_capacity(spent.len());
-        for (at, coin) in (0..).zip(&spent) {
-            spent_positions.insert(hasher.hash(coin), at, |_| false);
+        let hashes = Vec::from_iter(spent.iter().map(|coin| hasher.hash_outpoint(coin)));
+        for (at, hash) in hashes.iter().enumerate() {
+            hashes.get(at + prefetch::BATCH).inspect(|later| spent_positions.prefetch(**later));
+            spent_positions.insert(*hash, at as u32, |_| false);
         }
         let coinbase = txids[0];
         Ok(Self {
@@ -122,7 +130,7 @@ impl UndoneBlock {
     /// Whether `outpoint` is one of those.
     pub(crate) fn has_spent(&self, outpoint: &OutPoint) -> bool {
         let is_it = |at| self.spent[at as usize] == *outpoint;
-        self.spent_positions.find(self.hasher.hash(outpoint), is_it).is_some()
+        self.spent_positions.find(self.hasher.hash_outpoint(outpoint), is_it).is_some()
     }
 }
 
@@ -140,7 +148,7 @@ impl UndoneTxs for UndoneBlock {
 
     fn find(&self, txid: &Txid) -> Option<Tx> {
         let mut found = None;
-        self.positions.find(self.hasher.hash(txid), |at| {
+        self.positions.find(self.hasher.hash_id(txid), |at| {
             found = self.read(at..at + 1).pop().filter(|tx| tx.txid() == *txid);
             found.is_some()
         });

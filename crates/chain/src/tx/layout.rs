@@ -92,7 +92,7 @@ impl Layout {
 
 impl<'a> Fields<'a> {
     /// An input, without its witness.
-    #[inline]
+    #[inline(always)]
     pub(super) fn input(&mut self) -> Result<Input<'a>, DecodeError> {
         let outpoint = OutPoint::new(Txid::from_byte_array(self.array()?), self.u32()?);
         let script_sig = self.sized()?;
@@ -104,7 +104,7 @@ impl<'a> Fields<'a> {
         Ok(Output { value_sat: self.u64()?, script: self.sized()? })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn witness(&mut self) -> Result<Witness<'a>, DecodeError> {
         let len = self.count()?;
         let start = self.0;

@@ -207,6 +207,12 @@ impl Tx {
         Some(reader.input().expect(CHECKED).outpoint)
     }
 
+    /// Each input's signature script.
+    #[inline]
+    pub fn script_sigs(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
+        self.bare_inputs().map(|input| input.script_sig)
+    }
+
     /// Each input's sequence field.
     #[inline]
     pub fn sequences(&self) -> impl ExactSizeIterator<Item = u32> + Clone {

@@ -213,3 +213,22 @@ fn the_chain_of_other_builders_is_refused() {
     let opened = Chain::open(params, rig.store, Arc::new(AcceptAllVerifier), Retention::default());
     assert_eq!(opened.err(), Some(StoreError::Foreign(hash)));
 }
+
+#[test]
+fn a_reorganization_reads_each_undone_block_once_if_they_are_short_together() {
+    let mut rig = Rig::new();
+    let genesis = rig.tip();
+    for coin in 0..6 {
+        rig.mine(vec![spend(coin).witness_pad(50_000).build()]).unwrap();
+    }
+    rig.restart();
+    rig.branch(genesis, 7);
+    let held = rig.settle().into_iter().filter_map(|event| match event {
+        ChainEvent::MoveReady(next) => {
+            let undone = next.change().disconnected.iter();
+            Some(undone.filter(|block| block.reader().in_memory().is_some()).count())
+        }
+        _ => None,
+    });
+    assert_eq!(held.collect::<Vec<_>>(), [6]);
+}

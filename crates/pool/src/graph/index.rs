@@ -85,6 +85,18 @@ impl PartialOrd for ChunkKey {
     fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
         Some(self.cmp(other))
     }
+
+    /// Without a branch, since a search cannot predict any.
+    #[inline]
+    fn lt(&self, other: &Self) -> bool {
+        let lead = self.feerate().lead_over(other.feerate());
+        lead + i128::from(self.rank < other.rank) > 0
+    }
+
+    #[inline]
+    fn le(&self, other: &Self) -> bool {
+        !other.lt(self)
+    }
 }
 
 impl PartialEq for ChunkKey {

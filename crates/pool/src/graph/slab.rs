@@ -33,6 +33,7 @@ impl<T> Slab<T> {
     pub fn insert(&mut self, value: T) -> u32 {
         self.len += 1;
         if let Some(index) = self.free.pop() {
+            self.free.iter().rev().nth(2).inspect(|later| self.prefetch(**later));
             self.cell_mut(index).value = Some(value);
             return index;
         }

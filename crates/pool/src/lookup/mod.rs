@@ -120,15 +120,22 @@ impl Lookup {
 
     /// The same, for the places of `tx` in both tables.
     pub fn prefetch(&self, tx: &Tx) {
-        self.prefetch_prefix(prefix_of(&tx.txid()));
+        self.txids.prefetch_run(self.place(&prefix_of(&tx.txid())).0);
         let outpoints = tx.outpoints().take(PREFETCHED_INPUTS);
-        outpoints.for_each(|outpoint| self.spends.prefetch(self.spend_place(&outpoint).0));
+        outpoints.for_each(|outpoint| self.spends.prefetch_run(self.spend_place(&outpoint).0));
     }
 
     /// The same, for the places of its parents.
     pub fn prefetch_parents(&self, tx: &Tx) {
         let outpoints = tx.outpoints().take(PREFETCHED_INPUTS);
         outpoints.for_each(|outpoint| self.prefetch_prefix(prefix_of(&outpoint.txid)));
+    }
+
+    /// The same, for the places of the spenders of its outputs.
+    pub fn prefetch_children(&self, tx: &Tx) {
+        for vout in 0..tx.output_count().min(PREFETCHED_INPUTS) as u32 {
+            self.spends.prefetch(self.spend_place(&OutPoint { txid: tx.txid(), vout }).0);
+        }
     }
 
     pub fn insert(&mut self, tx: &Tx, slot: TxSlot) {

@@ -10,7 +10,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ferro_chain::{ChainView, Checked, CheckedTxs, Coin, GENESIS_TXID, OutPoint, Tx, rules};
+use ferro_chain::{
+    ChainView, Checked, CheckedTxs, Coin, GENESIS_TXID, OutPoint, Tx, prefetch, rules,
+};
 use smallvec::SmallVec;
 
 use super::returning::{Undone, txs_of};
@@ -32,6 +34,8 @@ const OPS_SHARE: u64 = 5_000;
 /// Once only changes are left to plan, each slice is twice as long as the one before. This one goes on
 /// until all is done.
 const LATE_SLICES: u32 = 8;
+/// How many transactions ahead each link of a chain of cache misses is asked for.
+const LINK_DISTANCE: usize = 6;
 
 /// Transactions that are joined on the old tip or the new one.
 #[derive(Default)]
@@ -132,6 +136,7 @@ impl Plan {
             return Some(steps);
         }
         if let Some(undone) = self.undone.next() {
+            self.prefetch_undone(pool);
             return Some(self.read_undone(pool, undone, next));
         }
         (self.is_reorganization && self.next_stripe < pool.graph.stripe_versions().len())
@@ -156,6 +161,27 @@ impl Plan {
             }
         }
         steps
+    }
+
+    /// Asks for one more link of the memory that the next undone transactions need.
+    fn prefetch_undone(&self, pool: &Pool) {
+        let later = |distance| match self.undone.as_slice().get(distance)? {
+            Undone::Returns { tx, .. } => Some(tx),
+            Undone::Lost { .. } => None,
+        };
+        later(2 * LINK_DISTANCE).map(prefetch::head);
+        later(LINK_DISTANCE).inspect(|tx| pool.lookup.prefetch(tx));
+    }
+
+    /// The same for planning the next that return.
+    fn prefetch_returning(&self, pool: &Pool) {
+        let later = |distance| self.returning.get(self.next_returning + distance).copied();
+        later(3 * LINK_DISTANCE).inspect(|slot| pool.graph.prefetch(*slot));
+        later(2 * LINK_DISTANCE).map(|slot| pool.tx_at(slot)).map(prefetch::head);
+        if let Some(tx) = later(LINK_DISTANCE).map(|slot| pool.tx_at(slot)) {
+            pool.lookup.prefetch_parents(tx);
+            pool.lookup.prefetch_children(tx);
+        }
     }
 
     fn read_undone(&mut self, pool: &mut Pool, undone: Undone, next: &dyn ChainView) -> usize {
@@ -208,6 +234,7 @@ impl Plan {
             self.to_plan.iter().for_each(|&slot| pool.graph.prefetch(slot));
             self.to_plan.iter().for_each(|&slot| pool.graph.prefetch_cluster(slot));
         }
+        self.prefetch_returning(pool);
         let returning = self.returning.get(self.next_returning).copied();
         self.next_returning += usize::from(returning.is_some());
         returning.or_else(|| self.to_plan.pop_front())

@@ -89,7 +89,7 @@ impl Reorganization {
             (self.tx_count() as usize).min(if lacks_blocks { MOST_DEEP_TXS } else { usize::MAX });
         let is_reconfirmed = |tx: &Tx| {
             let is_it = |other: &&Tx| other.txid() == tx.txid();
-            reconfirmed.find(self.hasher.hash(&tx.txid()), is_it).is_some()
+            reconfirmed.find(self.hasher.hash_id(&tx.txid()), is_it).is_some()
                 || lacks_blocks && next.confirmed_height(&tx.txid()).is_some()
         };
         let mut notes = Notes::new(most_txs, self.hasher.clone());
@@ -104,8 +104,10 @@ impl Reorganization {
                     break;
                 }
                 let txs = Vec::from_iter(read().take(most_txs - first));
-                txs.iter().for_each(|tx| notes.add(tx, &self.limits, next));
-                vbytes += txs.iter().map(|tx| u64::from(tx.vsize())).sum::<u64>();
+                for tx in prefetch::with_bytes(&txs) {
+                    notes.add(tx, &self.limits, next);
+                    vbytes += u64::from(tx.vsize());
+                }
                 pieces.push((
                     first..notes.list.len(),
                     Some(txs).filter(|_| vbytes <= room_vbytes),
@@ -134,7 +136,7 @@ impl Reorganization {
     }
 
     fn index_connected(&self) -> ShardedTable<&Tx> {
-        let hash = |tx: &&Tx| self.hasher.hash(&tx.txid());
+        let hash = |tx: &&Tx| self.hasher.hash_id(&tx.txid());
         let mut table = ShardedTable::new();
         for tx in
             self.connected.iter().flatten().flat_map(|block| prefetch::with_ids(txs_of(block)))
@@ -188,11 +190,11 @@ impl Notes {
             .extend(tx.outputs().map(|it| ScriptKind::of(it.script) == ScriptKind::P2wpkh));
         let (txid, feerate) = (tx.txid(), feerate_of(tx, fee_sat));
         self.list.push(Note { txid, feerate, first_value, outputs, locks, returns });
-        self.positions.insert(self.hasher.hash(&txid), at, |_| false);
+        self.positions.insert(self.hasher.hash_id(&txid), at, |_| false);
     }
 
     fn position(&self, txid: &Txid) -> Option<u32> {
-        self.positions.find(self.hasher.hash(txid), |at| self.list[at as usize].txid == *txid)
+        self.positions.find(self.hasher.hash_id(txid), |at| self.list[at as usize].txid == *txid)
     }
 }
 
