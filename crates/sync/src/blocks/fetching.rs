@@ -204,7 +204,7 @@ impl Blocks {
     ) {
         let Some(download @ Download::Outline { .. }) = self.download(id) else { return };
         let rival_txs: usize =
-            rivals(context.chain, id).iter().map(|r| r.tx_count() as usize).sum();
+            rivals(context.chain, id).iter().map(|(rival, _)| rival.tx_count() as usize).sum();
         let wanted = outline.tx_count() as usize - 1;
         let is_worth_matching = wanted > 0
             && wanted * TOO_SMALL_TO_MATCH >= context.pooled_txs
@@ -409,8 +409,8 @@ fn is_full_answer(positions: &[u32], txs: &[Tx]) -> bool {
 }
 
 /// The blocks that `block` competes with, nearest in height first: those that following it would
-/// disconnect, and recent stale ones.
-fn rivals(chain: &Chain, block: HeaderId) -> Vec<BlockReader> {
+/// disconnect, and recent stale ones. Only the former are sure to have been validated.
+fn rivals(chain: &Chain, block: HeaderId) -> Vec<(BlockReader, Checked)> {
     let (tree, tip) = (chain.tree(), chain.tip_id());
     let height = tree[block].height();
     let lowest = tree[tree.fork(tip, block)].height().max(height.saturating_sub(RIVAL_HORIZON));
@@ -421,5 +421,6 @@ fn rivals(chain: &Chain, block: HeaderId) -> Vec<BlockReader> {
     }));
     ids.sort_by_key(|id| tree[*id].height().abs_diff(height));
     let with_contents = ids.into_iter().filter(|id| tree[*id].tx_count() > 1);
-    with_contents.filter_map(|id| chain.reader(id)).take(MAX_RIVALS).collect()
+    let checked = |id| if chain.is_active(id) { Checked::Witnesses } else { Checked::Nothing };
+    with_contents.filter_map(|id| Some((chain.reader(id)?, checked(id)))).take(MAX_RIVALS).collect()
 }

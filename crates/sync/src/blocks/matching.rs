@@ -20,8 +20,8 @@ pub(super) struct Matching {
     pub(super) hasher: KeyedHasher,
     pub(super) pooled: Vec<(Tx, Checked)>,
     pub(super) pool_tip: BlockHash,
-    /// Blocks of other branches, the likeliest first.
-    pub(super) rivals: Vec<BlockReader>,
+    /// Blocks of other branches, the likeliest first, with what is known of their transactions.
+    pub(super) rivals: Vec<(BlockReader, Checked)>,
 }
 
 /// The body as far as it was found. Every page that is full has been checked.
@@ -69,14 +69,14 @@ impl Matching {
         let mut found = Matches { pool_tip: Some(self.pool_tip), ..Matches::none(&self.outline) };
         let pooled = std::mem::take(&mut self.pooled);
         let mut missing = found.slots.len() - 1 - self.place(&positions, &mut found, pooled);
-        for rival in &self.rivals {
+        for (rival, checked) in &self.rivals {
             for start in (0..rival.tx_count()).step_by(PAGE_TXS as usize) {
                 if missing * WORTH_A_SEARCH < found.slots.len() {
                     break;
                 }
                 // What cannot be read is downloaded instead.
                 let txs = rival.transactions(start..start + PAGE_TXS).unwrap_or_default();
-                let txs = txs.into_iter().map(|tx| (tx, Checked::Nothing)).collect();
+                let txs = txs.into_iter().map(|tx| (tx, *checked)).collect();
                 missing -= self.place(&positions, &mut found, txs);
             }
         }

@@ -4,6 +4,8 @@ mod hostile;
 mod previews;
 mod rig;
 
+use std::sync::atomic::Ordering;
+
 use ferro_chain::ChainView;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 
@@ -109,6 +111,22 @@ fn a_reorganization_takes_its_transactions_from_the_blocks_that_it_replaces() {
     assert_eq!(net.nodes[0].chain.tip(), net.nodes[1].chain.tip());
     assert_eq!(net.nodes[0].blocks.stats().transactions_fetched, 0);
     assert_eq!(net.nodes[1].blocks.stats().blocks_fetched, 0);
+}
+
+#[test]
+fn a_new_branch_is_verified_but_for_what_the_active_one_holds() {
+    let mut net = Net::new(3);
+    net.mine(&[0], payments(0..1_000));
+    // The first node stores this rival, and never validates it.
+    net.mine(&[2, 0], payments(1_000..1_300));
+    net.mine(&[1], payments(0..1_300));
+    net.mine(&[1], Vec::new());
+    let verified = |net: &Net| net.nodes[0].verifier.verified_txs.load(Ordering::Relaxed);
+    assert_eq!(verified(&net), 1_000);
+    net.link(0, 1);
+    net.run_for(seconds(1));
+    assert_eq!((net.height(0), net.nodes[0].blocks.stats().transactions_fetched), (2, 0));
+    assert_eq!(verified(&net), 1_300);
 }
 
 #[test]

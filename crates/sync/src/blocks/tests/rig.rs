@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{
-    Block, BlockDraft, BuilderKey, Chain, ChainParams, ChainView, Checked, MemoryStore, Script,
-    StandInVerifier, Tx,
+    Block, BlockDraft, BuilderKey, Chain, ChainParams, ChainView, Checked, Coin, MemoryStore,
+    Script, SpendError, StandInVerifier, Tx, Verifier,
 };
 use ferro_linearize::FeeRate;
 use ferro_relay::{CloseReason, Direction, LinkAction, Outbox, Peer};
@@ -22,8 +23,22 @@ pub const ONE_WAY: Duration = Duration::from_millis(50);
 /// Changes or drops what a node sends.
 type Tamper = Box<dyn FnMut(BlockMessage) -> Option<BlockMessage>>;
 
+#[derive(Default)]
+pub struct CountingVerifier {
+    rules: StandInVerifier,
+    pub verified_txs: AtomicUsize,
+}
+
+impl Verifier for CountingVerifier {
+    fn verify(&self, tx: &Tx, spent: &[Coin]) -> Result<(), SpendError> {
+        self.verified_txs.fetch_add(1, Ordering::Relaxed);
+        self.rules.verify(tx, spent)
+    }
+}
+
 pub struct Node {
     pub chain: Chain,
+    pub verifier: Arc<CountingVerifier>,
     pub blocks: Blocks,
     pub pool: Vec<Tx>,
     pub received_bytes: usize,
@@ -193,17 +208,18 @@ impl Node {
             ..ChainParams::default()
         };
         let store = Arc::new(MemoryStore::default());
-        let verifier = Arc::new(StandInVerifier::new(0));
+        let verifier = Arc::new(CountingVerifier::default());
         let chain = Chain::open(
             params,
             store,
-            verifier,
+            verifier.clone(),
             ferro_chain::Retention { blocks: keep_blocks, bytes: None },
         )
         .unwrap();
         Self {
             blocks: Blocks::new(&chain, false, 1),
             chain,
+            verifier,
             pool: Vec::new(),
             received_bytes: 0,
             sent_bytes: 0,
