@@ -28,10 +28,7 @@ pub trait ChainView {
     /// The coin at `outpoint`, if it is confirmed and unspent. Genesis coins count.
     fn coin(&self, outpoint: &OutPoint) -> Option<Coin>;
 
-    /// Says that these coins are about to be asked for. It warms the processor's cache, and never reads the disk.
-    fn prefetch_coins(&self, _outpoints: &[OutPoint]) {}
-
-    /// A coin even if it is spent, for as long as this view remembers it.
+    /// The same even if it is spent, for as long as this view remembers it.
     fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
         self.coin(outpoint)
     }

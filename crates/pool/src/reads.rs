@@ -1,7 +1,7 @@
 //! Everything that can be asked of the pool without changing it. A key whose transaction has left
 //! gives `None`, or nothing to iterate.
 
-use ferro_chain::{ChainView, OutPoint, Tx, Txid, prefetch};
+use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 use ferro_linearize::{Band, FeeRate, TxSet};
 
 use crate::graph::{ChunkKey, Cluster, TxSlot};
@@ -91,11 +91,6 @@ impl Pool {
     pub fn prefetch_for(&self, tx: &Tx) {
         self.lookup.prefetch(tx);
         self.lookup.prefetch_parents(tx);
-    }
-
-    /// The same for a few dozen, with the parents and the coins that they spend. It never reads the disk.
-    pub fn prefetch_packages<'a>(&self, txs: impl Iterator<Item = &'a Tx>, chain: &dyn ChainView) {
-        self.lookup.prefetch_all(&self.graph, txs, chain);
     }
 
     /// Whether a transaction with this txid is pooled.

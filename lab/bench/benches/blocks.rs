@@ -153,7 +153,7 @@ fn admit(
     let mut verdicts = Vec::with_capacity(batch.len());
     stages.time("main loop: admit", || {
         for group in packages.chunks(GROUP_PACKAGES) {
-            pool.prefetch_packages(group.iter().flat_map(|txs| txs.iter().take(4)), chain);
+            group.iter().flat_map(|txs| txs.iter().take(2)).for_each(|tx| pool.prefetch_for(tx));
             verdicts.extend(group.iter().map(|txs| pool.submit(txs, chain, options).is_ok()));
             pool.drain_changes();
         }

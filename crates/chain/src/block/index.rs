@@ -55,12 +55,6 @@ impl BlockIndex {
         self.spends.find(self.hashes_of(outpoint).1, |at| spends(&txs[at as usize], outpoint))
     }
 
-    pub(super) fn prefetch(&self, outpoint: &OutPoint) {
-        let (parent_hash, spend_hash) = self.hashes_of(outpoint);
-        self.positions.prefetch(parent_hash);
-        self.spends.prefetch(spend_hash);
-    }
-
     pub(super) fn parents(&self) -> impl Iterator<Item = Option<u32>> {
         self.parents.iter().map(inside)
     }

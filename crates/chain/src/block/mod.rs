@@ -159,14 +159,7 @@ impl Block {
         self.index().parents()
     }
 
-    /// Asks for where the block's index would have these, if it has one.
-    pub(crate) fn prefetch(&self, outpoints: &[OutPoint]) {
-        if let Some(index) = self.index.get() {
-            outpoints.iter().for_each(|outpoint| index.prefetch(outpoint));
-        }
-    }
-
-    /// [`parents`](Self::parents) for the inputs of the transaction at `position`.
+    /// The same for the inputs of the transaction at `position`.
     pub(crate) fn parents_of(&self, position: usize) -> impl Iterator<Item = Option<u32>> {
         self.index().parents_of(position)
     }

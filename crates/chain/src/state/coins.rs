@@ -8,9 +8,6 @@ use crate::{
     Block, ChainStore, Coin, GENESIS_TXID, Step, StoreError, StoredOutput, Tx, TxLocation,
 };
 
-/// The tables of a block of this many stay in the processor's cache.
-const CACHED_TXS: u32 = 4_096;
-
 /// The unspent outputs at the tip: the store, plus the blocks that have been connected or undone
 /// since its last commit. Those are kept as they are, with their indexes, so moving the tip copies
 /// no coins. A connected block answers for every output that it creates or spends. Otherwise the
@@ -71,18 +68,7 @@ impl Coins {
         Ok(self.stored_output(outpoint)?.filter(is_unspent).map(|output| output.coin))
     }
 
-    /// Asks for the memory that [`coin`](Self::coin) reads first for each of these.
-    pub(super) fn prefetch(&self, outpoints: &[OutPoint]) {
-        for step in self.newest_first().filter(|step| step.tx_count() > CACHED_TXS) {
-            match step {
-                Step::Connect(_, block) => block.prefetch(outpoints),
-                Step::Disconnect(_, block) => block.prefetch(outpoints),
-            }
-        }
-        self.store.prefetch(outpoints);
-    }
-
-    /// A coin even if it is spent.
+    /// The same even if it is spent.
     pub(super) fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
         for (height, block) in self.connected() {
             if let Some(position) = block.position(&outpoint.txid) {

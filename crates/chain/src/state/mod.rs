@@ -458,10 +458,6 @@ impl ChainView for Chain {
         self.coins.coin(outpoint).ok()?
     }
 
-    fn prefetch_coins(&self, outpoints: &[OutPoint]) {
-        self.coins.prefetch(outpoints);
-    }
-
     fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
         self.coins.output(outpoint)
     }

@@ -46,10 +46,6 @@ impl ChainView for NextTip {
         self.coins.coin(outpoint).ok()?
     }
 
-    fn prefetch_coins(&self, outpoints: &[OutPoint]) {
-        self.coins.prefetch(outpoints);
-    }
-
     fn confirmed_height(&self, txid: &Txid) -> Option<u32> {
         self.coins.locate(txid).ok()?.map(|place| place.height)
     }

@@ -104,7 +104,7 @@ impl Validator<'_> {
         let older = positions.iter().flat_map(inputs).filter(|(_, parent)| parent.is_none());
         let older: SmallVec<[_; 2 * prefetch::BATCH]> =
             older.map(|(outpoint, _)| outpoint).collect();
-        self.coins.prefetch(&older);
+        self.coins.store.prefetch(&older);
     }
 
     /// Checks a transaction by itself, and finds what it spends.

@@ -132,12 +132,6 @@ impl UndoneBlock {
         let is_it = |at| self.spent[at as usize] == *outpoint;
         self.spent_positions.find(self.hasher.hash_outpoint(outpoint), is_it).is_some()
     }
-
-    /// Asks for the memory that this question reads first.
-    pub(crate) fn prefetch(&self, outpoints: &[OutPoint]) {
-        let hashes = outpoints.iter().map(|outpoint| self.hasher.hash_outpoint(outpoint));
-        hashes.for_each(|hash| self.spent_positions.prefetch(hash));
-    }
 }
 
 /// # Panics

@@ -16,8 +16,7 @@ mod table;
 use std::ops::RangeInclusive;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{ChainView, OutPoint, Tx, Txid, prefetch};
-use smallvec::SmallVec;
+use ferro_chain::{OutPoint, Tx, Txid, prefetch};
 
 use crate::graph::{TxGraph, TxSlot, TxSlotSet};
 use crate::stored::Stored;
@@ -136,32 +135,6 @@ impl Lookup {
     pub fn prefetch_children(&self, tx: &Tx) {
         for vout in 0..tx.output_count().min(PREFETCHED_INPUTS) as u32 {
             self.spends.prefetch(self.spend_place(&OutPoint { txid: tx.txid(), vout }).0);
-        }
-    }
-
-    /// Warms the cache for judging `txs`, a link at a time: their places, and then their parents here or in `chain`.
-    pub fn prefetch_all<'a>(
-        &self,
-        graph: &TxGraph<Stored>,
-        txs: impl Iterator<Item = &'a Tx>,
-        chain: &dyn ChainView,
-    ) {
-        let mut coins = Vec::with_capacity(2 * prefetch::BATCH);
-        for tx in txs {
-            self.prefetch(tx);
-            self.prefetch_parents(tx);
-            coins.extend(tx.outpoints().take(PREFETCHED_INPUTS));
-        }
-        let mut parents = SmallVec::<[TxSlot; prefetch::BATCH]>::new();
-        coins.retain(|coin| {
-            let parent = self.candidates(self.txid_key(&coin.txid)).next();
-            parents.extend(parent.inspect(|slot| graph.prefetch(*slot)));
-            parent.is_none()
-        });
-        chain.prefetch_coins(&coins);
-        for slot in parents {
-            prefetch::head(&graph.payload(slot).tx);
-            graph.prefetch_cluster(slot);
         }
     }
 

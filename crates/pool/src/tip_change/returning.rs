@@ -104,10 +104,9 @@ impl Reorganization {
                     break;
                 }
                 let txs = Vec::from_iter(read().take(most_txs - first));
-                for batch in prefetch::in_batches(&txs) {
-                    notes.prefetch(batch, next);
-                    batch.iter().for_each(|tx| notes.add(tx, &self.limits, next));
-                    vbytes += batch.iter().map(|tx| u64::from(tx.vsize())).sum::<u64>();
+                for tx in prefetch::with_bytes(&txs) {
+                    notes.add(tx, &self.limits, next);
+                    vbytes += u64::from(tx.vsize());
                 }
                 pieces.push((
                     first..notes.list.len(),
@@ -160,18 +159,6 @@ impl Notes {
             are_keyed: Vec::new(),
             spends: Vec::new(),
         }
-    }
-
-    /// Asks for the memory that adding `batch` needs, a link at a time.
-    fn prefetch(&self, batch: &[Tx], next: &dyn ChainView) {
-        let mut coins = Vec::from_iter(batch.iter().flat_map(Tx::outpoints).take(4 * batch.len()));
-        let txids = batch.iter().map(Tx::txid).chain(coins.iter().map(|coin| coin.txid));
-        txids.for_each(|txid| self.positions.prefetch(self.hasher.hash_id(&txid)));
-        coins.retain(|coin| {
-            let parent = self.positions.find(self.hasher.hash_id(&coin.txid), |_| true);
-            parent.inspect(|at| prefetch::all_of(&self.list[*at as usize])).is_none()
-        });
-        next.prefetch_coins(&coins);
     }
 
     fn add(&mut self, tx: &Tx, limits: &Limits, next: &dyn ChainView) {

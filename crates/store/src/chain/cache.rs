@@ -107,22 +107,18 @@ impl Cache {
         }
     }
 
-    /// Finding an output is two cache misses in a row. This starts the first.
-    pub fn prefetch_place(&self, key: u64) {
-        if let Some(Shard { positions: Some(table), .. }) = self.shard(key).as_deref() {
-            table.prefetch(key);
+    /// Finding an output is two cache misses in a row. Each is started for all `keys` at once.
+    pub fn prefetch(&self, keys: &[u64]) {
+        let shards = || keys.iter().filter_map(|&key| Some((key, self.shard(key)?)));
+        for (key, shard) in shards() {
+            shard.positions.iter().for_each(|table| table.prefetch(key));
         }
-    }
-
-    /// Starts the second, and returns whether the output seems to be here. If not, it asks for where that would go.
-    pub fn prefetch_output(&self, key: u64) -> bool {
-        let Some(mut shard) = self.shard(key) else { return false };
-        let at = shard.positions.as_ref().and_then(|table| table.find(key, |_| true));
-        match at {
-            Some(at) => prefetch::all_of(&shard.outputs[at as usize]),
-            None => shard.outputs.spare_capacity_mut().iter().take(1).for_each(prefetch::all_of),
+        for (key, shard) in shards() {
+            let Shard { outputs, positions, .. } = &*shard;
+            if let Some(at) = positions.as_ref().and_then(|table| table.find(key, |_| true)) {
+                prefetch::all_of(&outputs[at as usize]);
+            }
         }
-        at.is_some()
     }
 
     pub fn word(&self, key: u64) -> Option<u64> {

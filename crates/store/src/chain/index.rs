@@ -68,23 +68,11 @@ impl Index {
         Ok(Some((output, flag)))
     }
 
-    /// Asks the processor for what the cache has of `outpoints`, and for the recent pointers of the others.
+    /// Asks the processor for what the cache has of `outpoints`.
     pub fn prefetch(&self, outpoints: &[OutPoint]) {
-        let stored = || outpoints.iter().filter(|outpoint| outpoint.txid != *GENESIS_TXID);
-        let mut keys = Vec::with_capacity(outpoints.len());
-        keys.extend(stored().map(|outpoint| self.secret.cache_key(outpoint)));
-        keys.iter().for_each(|key| self.cache.prefetch_place(*key));
-        let mut stored = stored();
-        keys.retain_mut(|key| {
-            let OutPoint { txid, vout } = stored.next().expect("each has a key");
-            let is_unread = !self.cache.prefetch_output(*key);
-            if is_unread {
-                *key = self.secret.pointer_key(txid, *vout);
-                self.recent.prefetch_place(*key);
-            }
-            is_unread
-        });
-        keys.iter().for_each(|key| self.recent.prefetch_pages(*key));
+        let stored = outpoints.iter().filter(|outpoint| outpoint.txid != *GENESIS_TXID);
+        let keys: Vec<u64> = stored.map(|outpoint| self.secret.cache_key(outpoint)).collect();
+        self.cache.prefetch(&keys);
     }
 
     /// What the active chain has of `txid`, in the record that would hold output `vout`.

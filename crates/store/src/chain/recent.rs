@@ -40,21 +40,9 @@ impl Recent {
         Self(commits)
     }
 
-    /// Finding a page is two cache misses in a row. This starts the first.
-    pub fn prefetch_place(&self, key: u64) {
-        self.0.iter().for_each(|commit| commit.table.prefetch(key));
-    }
-
-    /// Starts the second.
-    pub fn prefetch_pages(&self, key: u64) {
-        for Pointers { table, pages, .. } in self.0.iter().map(Arc::as_ref) {
-            table.find(key, |_| true).inspect(|at| prefetch::start_of(&pages[*at as usize]));
-        }
-    }
-
     /// Pages that `key` very likely points to. It may point to others as well.
     pub fn pages(&self, key: u64) -> impl Iterator<Item = Extent> {
-        self.prefetch_place(key);
+        self.0.iter().for_each(|commit| commit.table.prefetch(key));
         let page = move |pointers: &Arc<Pointers>| {
             Some(pointers.pages[pointers.table.find(key, |_| true)? as usize])
         };
