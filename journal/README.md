@@ -130,6 +130,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Crowded blocks](crowded-blocks.md) | Long transactions are stored with their ids, and saving gives way to validating. |
 | [Catching up with a block](catching-up.md) | Signatures on several threads, and pools that fill again. Faster fetching did not help the hostile benchmark, whose gate passed once in nine runs. |
 | [Six blocks undone](deep-reorganizations.md) | A relay holds its price for wallets, takes back only the best, and never decodes all the blocks at once. |
+| [Undoing blocks](undoing-blocks.md) | Short ones stay in memory and are decoded once, and a new branch keeps their verified witnesses. That saves over a quarter. |
 | [Waiting builders](waiting-builders.md) | Every pause makes a builder ask its peers again, and a courier replaces a silent link. Gossip alone can still be outrun. |
 
 ### The process
@@ -142,7 +143,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Reading ahead](read-ahead.md) | Rescues and blocks have lanes that are read past a link's gossip. A relay is ready once most builders confirm its tip. |
 | [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. *[The scheduler](scheduler.md) replaced the naps.* |
 | [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. *It now does so [once a tick](resting.md).* |
-| [Below gossip](below-gossip.md) | What a transaction costs a fed relay: AES-GCM and larger writes on links, and a short way into the pool. |
+| [Below gossip](below-gossip.md) | What a transaction costs a fed relay: AES-GCM and larger writes on links, and a short way into the pool. Staged reads of coins and a block in one walk do not pay. |
 | [Signatures in batches](batched-signatures.md) | A library's multi-multiplication gains a third at best in batches of our size, so each signature is still checked alone. |
 | [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
 | [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |

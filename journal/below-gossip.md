@@ -16,6 +16,47 @@ Most transactions have no pooled relative or rival. They were staged, split, sol
 
 The pool's random model compares every admission with a dry run, which always takes the general way.
 
+    cargo bench -p ferro-bench --bench blocks -- --blocks 3 --seed 5      # and 6, and 7
+
+One program had a switch for each change, and six copies shared one core, as relays do. They had thin LTO and no compiler profile.
+
+| CPU to admit a minute's 210,000 transactions, ms | Seed 5 | 6 | 7 |
+|---|--:|--:|--:|
+| With staged reads, and no short way | 1,338 | 1,386 | 1,374 |
+| With both | 1,228 | 1,248 | 1,235 |
+| **With the short way alone** | **1,230** | **1,251** | **1,264** |
+
+The short way gains a tenth of admission, which is 0.6 µs.
+
+## Staged reads of coins, which we did not keep
+
+The commit "Look up a batch's coins in stages" takes 24 packages through their cache misses together: the pool's tables, their parents, the store's cache, and its recent pointers. The next commit reverts it, since it gained 0 to 2% above. The lookups took a fifth less, and the asking cost as much.
+
+We had expected the prototype's 0.8 µs. That came from its mapped ledger, and so from saving 0.37 system calls for each transaction. We keep those calls. A failed read of a mapping kills the process, and catching that needs unsafe code. Keeping the newest pages in memory would cost 15 MB for each block, and save at most 0.4 µs.
+
+Two more guesses were wrong, and were not committed:
+
+- **Searching a page of the chunk index by every sixteenth key,** so as to fetch less of it, lost 2%.
+- **Spelling out the rounds of the merkle tree's vector code** gained nothing. Its rotations already fill the one port that can do them.
+
+When every core's sibling is busy, a relay is bound by its instructions more than by its waits. Of admission's 5.8 µs, simulated signatures and key hashes are 1.2, coins 1.0, the general way 0.8, the chunk index 0.6, and the rules of a transaction by itself 0.5.
+
+## A block in one walk, which we did not build
+
+In the same benchmark a block of 165,000 costs a relay 370 ms, of which 200 come before its switch.
+
+| Stage | ms | What it is mostly |
+|---|--:|---|
+| List the pool, match short ids, check pages | 75 | SipHash, and the tree of wtxids |
+| Validate | 91 | The block's index, and the tree of txids |
+| Prepare the pool, and switch | 36 | Clusters that lose some members |
+| Save | 137 | Copying, checksums, SipHash, sorting and the kernel |
+| Tidy, and free | 30 | |
+
+Each walk already asks for its memory ahead, and no function has over a tenth of the whole. [Joining three of them](block-cost.md#what-we-tried-and-dropped) had gained nothing. The model's single walk is cheap because its pool is a log, in which every input was resolved on arrival. So it cannot land before that pool does, which is a rewrite of the pool and the store together.
+
+By arithmetic, 52 relays on eight cores all have a block after 1.3 s, and have saved it after 2.4 s.
+
 ## Filters after a restart
 
 A run of the coins' index had a filter only if this process had written it. A thread now makes them again after a start, from at most about 100 MB of runs. Storing them would have changed the format, and making them before the start would have held it up on a slow disk.
