@@ -45,7 +45,7 @@ pub(super) struct Records {
     pub(super) next_serial: Serial,
     /// How many [remainders](super::remainder) and fired records have been saved since the start.
     pub(super) made_without_calls: u64,
-    /// What has been saved since the watcher last looked for the armed records that this ends.
+    /// What has been saved or kept out since the watcher last looked for the armed records that this ends or wakes.
     pub(super) just_saved: Vec<Arc<Record>>,
     /// Whether an event was left out since the node last asked, because its record could not be read.
     pub(super) has_untold: bool,

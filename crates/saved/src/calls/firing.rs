@@ -273,7 +273,6 @@ fn save_and_offer(
     let entry = records.put_later(serial, &body, record_state);
     records.made_without_calls += 1;
     let (slot, record) = add(entry, Save { body, record_state, repeats }, reconciler, cx);
-    reconciler.records.just_saved.push(record.clone());
     reconciler.reconcile(slot, record, true, cx);
     Ok(())
 }

@@ -597,12 +597,16 @@ impl Reconciler {
             (entry.state, entry.is_under_floor) = (state, is_under_floor);
             entry.told = if is_pooled { Told::Nothing } else { entry.told };
         });
+        let is_newly_out =
+            !is_pooled && (is_news || (old.state, old.is_under_floor) != (state, is_under_floor));
         cache.hold(catalog.rank(slot), shown.clone(), is_pooled, is_news, now);
         let is_back = is_pooled && old.told != Told::Nothing;
         cache.ask_for(cache.parcel(slot).filter(|_| is_back).map(Effect::Retry));
         // Our peers have heard of it before. They may have dropped it, even while we were down.
         cache.ask_for(was_readmitted.then(|| Effect::Reoffer(shown.txs.clone())));
         self.note_outside(slot, &shown.record);
+        // It may now count as an armed record's parent, and the pool will not say so.
+        self.records.just_saved.extend(is_newly_out.then(|| shown.record.clone()));
         if is_back || was_readmitted {
             self.emit(slot, &shown.record, EventKind::Restored);
         }
