@@ -28,7 +28,7 @@ impl Reconciler {
                 self.wake_holders(&record, Entry::is_conflicted);
             } else {
                 self.wake_holders(&record, |it| {
-                    it.is_open() && (it.is_under_floor || it.has_ancestors)
+                    it.is_open() && it.is_under_floor || it.is_wanted() && it.has_ancestors
                 });
             }
         } else {

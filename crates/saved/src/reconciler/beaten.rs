@@ -16,7 +16,7 @@ use crate::reconciler::{Judged, Reconciler};
 use crate::record::{Record, RecordKind};
 use crate::records::Records;
 use crate::stamps::Timestamp;
-use crate::supersede::{beats_a_member, supersedes};
+use crate::supersede::supersedes;
 
 impl Reconciler {
     /// Notes in a record which of its ancestors have been [beaten](Record::beaten) since it was saved, and
@@ -113,7 +113,7 @@ fn is_beaten(
                 && (holder.timestamp..rival).contains(&entry.timestamp)
         };
         // What has taken `tx` over from `ended` shows that it was not lost there.
-        let has_taken_over = holder.is_remainder || beats_a_member(&holder, &ended);
+        let has_taken_over = holder.is_remainder || supersedes(&holder, &ended, value_sat);
         if has_taken_over
             || holder.names().all(|txid| records.named(txid, ends_it_before).next().is_none())
         {

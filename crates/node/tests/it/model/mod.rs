@@ -85,6 +85,23 @@ fn a_rival_beats_no_parent_that_was_abandoned() {
     replay::<Twins>(&[500_708]);
 }
 
+#[test]
+fn a_rival_beats_a_parent_although_an_abandoned_call_had_contested_its_record() {
+    replay::<Tower>(&[700_141, 700_702]);
+    replay::<Twins>(&[701_023]);
+}
+
+#[test]
+fn a_settled_record_notes_that_its_ancestor_is_beaten() {
+    replay::<Tower>(&[700_033, 700_617]);
+    replay::<Twins>(&[701_161, 701_164]);
+}
+
+#[test]
+fn an_armed_record_fires_as_soon_as_its_parent_is_kept_out() {
+    replay::<Tower>(&[700_326, 700_398, 701_125]);
+}
+
 impl Trial for History {
     const TEST: &str = "one_node_keeps_its_promises";
     const STEPS: u64 = 100;
