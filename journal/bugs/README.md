@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-717 of 738 are fixed, and 13 are physical limits.
+719 of 740 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -297,6 +297,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [confirmed-member-makes-a-package-too-large](confirmed-member-makes-a-package-too-large.md) | 2 | wrong answer, broken promise | fixed |
 | [conflict-in-a-wide-family-goes-unseen](conflict-in-a-wide-family-goes-unseen.md) | 2 | wrong answer | fixed |
 | [conflicted-record-reads-as-waiting](conflicted-record-reads-as-waiting.md) | 2 | wrong answer | fixed |
+| [contested-record-hides-a-beaten-parent](contested-record-hides-a-beaten-parent.md) | 2 | wrong answer | fixed |
 | [cut-off-builder-gives-final-refusals](cut-off-builder-gives-final-refusals.md) | 2 | wrong answer | fixed |
 | [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | fixed |
 | [dashboard-denies-receipts](dashboard-denies-receipts.md) | 2 | wrong answer | fixed |
@@ -378,6 +379,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [returning-member-says-a-fired-justice-ended](returning-member-says-a-fired-justice-ended.md) | 2 | wrong answer | fixed |
 | [rival-makes-a-wanted-parent-beaten](rival-makes-a-wanted-parent-beaten.md) | 2 | wrong answer | fixed |
 | [rival-makes-an-abandoned-parent-beaten](rival-makes-an-abandoned-parent-beaten.md) | 2 | wrong answer | fixed |
+| [rival-of-one-member-hides-another](rival-of-one-member-hides-another.md) | 2 | wrong answer | fixed |
 | [salvage-revives-a-refused-payment](salvage-revives-a-refused-payment.md) | 2 | wrong answer | fixed |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
 | [snapshot-forgets-what-blocks-cost](snapshot-forgets-what-blocks-cost.md) | 2 | wrong answer | fixed |

@@ -255,8 +255,14 @@ fn family_outside(
                 |tx| record.feerate(tx, chain).cmp_rate(pool.limits().min_relay_feerate()).is_lt();
             let needs_child =
                 has_child && entry.is_remainder && record.find(&txid).is_some_and(is_under_minimum);
+            // The record's refusal may be for a rival of a member that this one does without.
+            let is_beside_rival = || has_child && whole().iter().any(has_rival);
             // Without its siblings, the record may not even pay the minimum.
-            if may_be_kept_out(entry) || entry.state == State::Pooled || needs_child || is_helped()?
+            if may_be_kept_out(entry)
+                || entry.state == State::Pooled
+                || needs_child
+                || is_beside_rival()
+                || is_helped()?
             {
                 return Ok([outlook.unconfirmed, siblings].concat());
             }

@@ -140,3 +140,22 @@ fn a_beaten_parent_does_not_come_back_through_the_record_of_its_child() {
     let reasons = ids.map(|id| rig.reply(id).refusal().map(|refusal| refusal.reason));
     assert_eq!(reasons, [None, Some(ferro_pool::Reason::MissingInputs)]);
 }
+
+#[test]
+fn a_member_under_the_floor_can_be_spent_although_a_rival_has_replaced_another() {
+    for mut rig in [Rig::new(Limits::default()), Rig::leader()].map(|rig| rig.into_relay(true)) {
+        let parent = spend(&[coin(0)], 100_000).outputs(2).build();
+        let [replaced, cheap] =
+            [0, 1].map(|vout| spend(&[Utxo::of(&parent, vout)], 500).outputs(2).build());
+        let payer = spend(&[Utxo::of(&replaced, 0), Utxo::of(&cheap, 0)], 200_000).build();
+        assert_eq!(rig.refusal_of(&[&parent, &replaced, &cheap, &payer]), None);
+        assert!(rig.relay(&[&spend(&[Utxo::of(&parent, 0), coin(1)], 900_000).build()]));
+        assert!(rig.relay(&[&spend(&[coin(2)], 900_000).pad(1_900).build()]));
+        rig.settle();
+        assert!(!rig.pool.contains(&cheap.txid()));
+        let child = |parent| spend(&[Utxo::of(parent, 1)], 100_000).build();
+        let refusal = rig.refusal_of(&[&child(&replaced)]).expect("its parent has a rival");
+        assert_eq!(refusal.reason, ferro_pool::Reason::MissingInputs);
+        assert_eq!(rig.refusal_of(&[&child(&cheap)]), None);
+    }
+}
