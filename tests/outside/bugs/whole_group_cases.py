@@ -74,6 +74,15 @@ def fee_and_health_after_a_bump(is_last_upgraded):
             group.block(at=others)
             group.block(at=others)
             happens(lambda: group.builder.holds(rungs[-1]), 6)
+
+            # Until its upgrade it reaches no builder, so only its own word shows what it would pay.
+            def has_ended():
+                return getattr(outcome(lambda: old.getpackagestatus(rungs[0].txid)), "code", None) == -5
+            promise(has_ended() or status != "ok", "the last member still has the ladder, and the gateway is ok")
+            old.stop()
+            old.again().reaches(3)
+            promise(happens(has_ended, 30), "after its upgrade the last member still has the ladder")
+            happens(lambda: group.builder.holds(rungs[-1]), 3)
             return fee_at(group.builder, [bump, *rungs]), status
     finally:
         harness.FERRO = new

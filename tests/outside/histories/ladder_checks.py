@@ -158,6 +158,9 @@ class LadderChecks(Truth):
         self.climbs = defaultdict(list)
         [self.climbs[it["e"]["children"][0]].append(it) for it in self.of["event"] if it["e"]["event"] == "climbed" and it["e"]["rung"]]
         self.pool_prices = [(it["t0"], self.least_price(set(it["pool"]))) for n in BUILDERS for it in self.looks[n] if it["pool"]]
+        for b in (b for b in self.block.values() if b.get("chosen") is False):  # A block and what it leaves show the pool just before it.
+            after = next((it["pool"] for it in self.looks[b["node"]] if it["t0"] > b["t"] and it["tip"] == b["hash"] and it["pool"]), [])
+            self.pool_prices.append((b["t0"] - 0.5, self.least_price({t for t in b["txs"] + after if self.tx[t]["t"] < b["t0"]})))
         seen = {}
         for it in self.rows:
             txids = (it["pool"] or []) if it["k"] == "look" else it["txs"] if it["k"] == "block" else it["e"].get("txids", []) if it["k"] == "event" else []
