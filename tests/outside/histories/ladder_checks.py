@@ -31,12 +31,26 @@ class LadderChecks(Truth):
                 return d["deadline"]
             parent = self.tx[d["all"][0]]["ins"][0][0]
             height, shape = chain.get(parent, FOREVER), self.tx[d["rungs"][0]]["shape"]
+            if pick is min and not shape.get("sequence") and self.may_count_from_firing(d, parent):
+                height = min(height, max(shape.get("locktime", 0), self.height_at(d)))
             lock = max(shape.get("locktime", 0), height + shape.get("sequence", 0) - 1)  # A count that would run out first starts there.
             if pick is max and self.sent.get(parent, FOREVER) < d["end"]:
                 return d["blocks"] + max(height, lock)  # So does one for which no parent may have been missing.
             return d["blocks"] + (height if height + d["blocks"] > lock else lock)
 
         return pick((of(d) for d in self.saves[c["rungs"][0]] if d["rungs"] and d["t0"] < at), default=FOREVER)
+
+    def may_count_from_firing(self, d, parent):
+        """No parent may have been missing, and no `funding` tells that one from its fee coin's."""
+        others = {t for t, _ in self.coins(d["txs"] + d["rungs"][:1])} - {parent, *d["txs"]}
+        return bool(others) and not d.get("funding") and self.sent.get(parent, FOREVER) < d["end"]
+
+    def height_at(self, d):
+        """The lowest of the last tips that its nodes had shown before a call."""
+        if "height" not in d:
+            looks = [self.looks[node] for node in (MEMBERS if d["node"] == "gw" else [d["node"]])]
+            d["height"] = min(next((self.block[it["tip"]]["height"] for it in reversed(own) if it["tip"] and it["t"] < d["t0"]), 0) for own in looks)
+        return d["height"]
 
     def is_near(self, c, at):
         """Some block is within two of the deadline that its own chain gives."""
