@@ -19,17 +19,33 @@ pub(super) const OUTBID_SAT: u64 = 45_000;
 const STEP_SAT: u64 = 1_000;
 /// The wallets' coins count up from here, and the attacker's down from the last.
 const FIRST_COIN: u32 = 1 << 30;
+/// Apart from those, since a channel goes without its funding until that has confirmed.
+const FIRST_FUNDING_COIN: u32 = FIRST_COIN + (1 << 28);
+/// About 100 sat/vB, which no block leaves out.
+const FUNDING_FEE_SAT: u64 = 11_000;
 
 pub(crate) struct Channel {
     number: u32,
     path: Path,
     /// Added to the commitment's witness.
     filler_bytes: usize,
+    /// Whether its coins come from its [funding](Self::funding_txs), and not straight from the genesis block.
+    is_funded: bool,
 }
 
 impl Channel {
     pub(crate) fn new(number: u32, path: Path) -> Self {
-        Self { number, path, filler_bytes: 0 }
+        Self { number, path, filler_bytes: 0, is_funded: false }
+    }
+
+    /// One that spends the outputs of its [funding](Self::funding_txs), which must have confirmed.
+    pub(crate) fn funded(number: u32, path: Path) -> Self {
+        Self { is_funded: true, ..Self::new(number, path) }
+    }
+
+    /// One transaction for a channel's own coin, and one for the coin that pays its fees.
+    pub(super) fn funding_txs(number: u32) -> [Tx; 2] {
+        [0, 1].map(|nth| funding_tx(number, nth))
     }
 
     /// The same, with a commitment that is too many bytes to be pushed. Only a simulated signature
@@ -56,7 +72,7 @@ impl Channel {
 
     fn close(&self, parent_sat: u64, child_sat: u64) -> [Tx; 2] {
         let parent = self.commitment(2).fee_sat(parent_sat).build();
-        let child = anchor_child(&parent, Utxo::genesis(FIRST_COIN + 2 * self.number + 1));
+        let child = anchor_child(&parent, self.coin(1));
         [parent, child.ecdsa().fee_sat(child_sat).build()]
     }
 
@@ -93,15 +109,27 @@ impl Channel {
     }
 
     fn commitment(&self, outputs: usize) -> TxBuilder {
-        let funding = Utxo::genesis(FIRST_COIN + 2 * self.number);
-        let commitment = TxBuilder::new([funding]).version(3).outputs(outputs).anchor();
+        let commitment = TxBuilder::new([self.coin(0)]).version(3).outputs(outputs).anchor();
         match self.filler_bytes {
             0 => commitment.ecdsa(),
             bytes => commitment.witness_pad(bytes),
         }
     }
 
+    fn coin(&self, nth: u32) -> Utxo {
+        match self.is_funded {
+            true => Utxo::of(&funding_tx(self.number, nth), 0),
+            false => Utxo::genesis(FIRST_COIN + 2 * self.number + nth),
+        }
+    }
+
     fn attacker_coin(&self) -> Utxo {
         Utxo::genesis(u32::MAX - self.number)
     }
+}
+
+fn funding_tx(channel: u32, nth: u32) -> Tx {
+    TxBuilder::new([Utxo::genesis(FIRST_FUNDING_COIN + 2 * channel + nth)])
+        .fee_sat(FUNDING_FEE_SAT)
+        .build()
 }

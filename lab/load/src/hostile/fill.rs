@@ -76,7 +76,7 @@ fn filler(number: u32, all: &Range<u32>, feerates: &Range<u64>) -> Tx {
 }
 
 /// Offers each transaction to one builder, and again if that is too busy to judge it.
-async fn hand_in(
+pub(super) async fn hand_in(
     builder: Contact,
     network: u64,
     mut txs: impl Iterator<Item = Tx>,

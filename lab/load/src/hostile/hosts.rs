@@ -29,9 +29,11 @@ use super::leaders;
 pub use super::parts::Parts;
 use super::reorganization::{self, Reorganization};
 use super::report::{Gates, Phases, Report, Row};
-use super::rescues::{BEFORE_BLOCK, Wallets};
+use super::rescues::{BEFORE_BLOCK, Wallets, funded_channels};
 use super::splits::{self, Splits};
-use super::{ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, is_flood};
+use super::{
+    ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, funding, is_flood,
+};
 use crate::lookout::Lookout;
 use crate::recorder::Recorder;
 use crate::rush::{self, Stage, herd};
@@ -41,7 +43,7 @@ use crate::{LoadError, Node, Run, monitor, starting_tip};
 pub const LEFT_OUT: &str = "\
 Unlike `ferro bench --hostile`: the six blocks that are undone are small. A flood comes from one address, and is
 what the network between the hosts carries. There are eight withholding relays however large the network is. The split
-attacks dial only the relays that take rescues. No victim's longest turn is measured. Delays are those of the plan.";
+attacks dial only the relays that take rescues. No victim's longest turn is measured, and no page cache is emptied. Delays are those of the plan.";
 
 /// The polls cross the network, and go to many more builders.
 const POLL_PERIOD: Duration = Duration::from_millis(10);
@@ -250,16 +252,23 @@ impl Role<'_> {
         let (cast, timetable) = (&self.parts.cast, &self.timetable);
         let gateway = self.start_gateway()?;
         let entries = [&listing.nodes[..], std::slice::from_ref(gateway.entry())].concat();
+        let span = timetable.end - timetable.start;
+        let channels = funded_channels(span).chain(herd::channels(timetable.herd));
+        let txs = block_in_place(|| funding::of(channels));
         sleep_until(timetable.fill).await;
         let mut phases = Phases::begin();
         let patience = timetable.start.saturating_duration_since(Instant::now()) / 2;
-        let pools_filled_percent = fill::fill(listing, cast, patience).await?;
+        let funding = funding::hand_in(listing, &txs, patience * 3 / 2);
+        let (pools_filled_percent, ()) =
+            tokio::try_join!(fill::fill(listing, cast, patience), funding)?;
         phases.end("filling");
 
         let (run, mut observers) = self.follow(listing, setup).await?;
         self.begin(&mut attackers).await?;
         let lookout = Lookout::start(&run, POLL_PERIOD, &mut observers);
-        let wallets = Wallets::new(&run, &entries, cast, lookout, attackers.informer());
+        // The first block confirms the funding, and every node has had that by the second.
+        let wallets = Wallets::new(&run, &entries, cast, lookout, attackers.informer())
+            .funded(*timetable.blocks.get(1).unwrap_or(&timetable.settled), span);
         let miner = Miner::new(&run, cast);
         let herd = self.start_herd(&run, &mut observers);
         let mut bench = Bench { listing, cast, run, wallets, miner, phases };

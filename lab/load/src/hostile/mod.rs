@@ -1,6 +1,6 @@
 //! The main benchmark: rescues of every class, with full pools and every known attack at once.
 //!
-//! 1. `cast` starts the network and says who is attacked, and `fill` fills the pools.
+//! 1. `cast` starts the network and says who is attacked, `funding` confirms coins, and `fill` fills the pools.
 //! 2. The ordinary traffic and the `attackers` start. `rescues` then plays each class by each path,
 //!    `lookout` times them at the builders, and `probe` watches the victims. One full block comes.
 //! 3. With the attacks still on, six blocks are made and undone (`reorganization`).
@@ -16,6 +16,7 @@ mod cast;
 mod channel;
 mod class;
 mod fill;
+pub(crate) mod funding;
 pub mod hosts;
 mod leaders;
 mod parts;
@@ -126,6 +127,11 @@ impl Options {
         scaled(full, self.scale_percent)
     }
 
+    /// The reorganization and the split attacks have rescues too.
+    fn rescues_span(&self) -> Duration {
+        self.span + OVERTIME / 4
+    }
+
     fn arsenal(&self, cast: &Cast) -> Arsenal {
         Arsenal {
             program: self.attacker_program.clone(),
@@ -160,14 +166,12 @@ struct Bench<'a> {
 /// Starts a network, runs the benchmark on it, and cleans up. Dropping the future does that too.
 pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let mut phases = Phases::begin();
-    let (network, cast) = Cast::assemble(options).await?;
-    if options.has_own_cores {
-        cores::set_apart(network.nodes())?;
-    }
+    let (network, cast) = start_network(options).await?;
     phases.end("network");
     let (directory, nodes) = (network.directory().clone(), network.nodes().to_vec());
     let listing = Listing { directory, nodes };
     let pools_filled_percent = fill::fill(&listing, &cast, FILL_PATIENCE).await?;
+    funding::chill(&listing.nodes);
     phases.end("filling");
 
     let Begun { run, workload, feedback, mut observers, meters } =
@@ -181,7 +185,8 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     sleep(FLOODS_FOLLOW).await;
     attackers.start(is_flood)?;
     let lookout = Lookout::start(&run, POLL_PERIOD, &mut observers);
-    let wallets = Wallets::new(&run, network.nodes(), &cast, lookout, attackers.informer());
+    let wallets = Wallets::new(&run, network.nodes(), &cast, lookout, attackers.informer())
+        .funded(run.start, options.rescues_span());
     let miner = Miner::new(&run, &cast);
     let mut bench = Bench { listing: &listing, cast: &cast, run, wallets, miner, phases };
 
@@ -250,6 +255,16 @@ impl Bench<'_> {
         self.phases.end("main");
         block_at
     }
+}
+
+async fn start_network(options: &Options) -> Result<(ScratchNetwork, Cast), LoadError> {
+    let (network, cast) = Cast::assemble(options).await?;
+    if options.has_own_cores {
+        cores::set_apart(network.nodes())?;
+    }
+    let txs = funding::of(rescues::funded_channels(options.rescues_span()));
+    funding::confirm(network.nodes(), cast.block_vbytes, &txs).await?;
+    Ok((network, cast))
 }
 
 fn is_flood(kind: Kind) -> bool {

@@ -39,12 +39,23 @@ const AFTER_BLOCK: Duration = Duration::from_secs(1);
 /// A pin that is placed at the builders this soon before a ladder is not known to the wallet's node.
 const HIDDEN_PIN_LEAD: Duration = Duration::from_millis(30);
 const TIP_OFF_LEAD: Duration = Duration::from_secs(1);
+/// One channel in this many has confirmed coins.
+const FUNDED_EVERY: u32 = 4;
+/// More than all classes together close in a second.
+const CHANNELS_PER_S: u32 = 64;
+
+/// The channels to [fund](super::funding) for rescues that go on for `span`.
+pub(super) fn funded_channels(span: Duration) -> impl Iterator<Item = u32> {
+    (0..CHANNELS_PER_S * span.as_secs() as u32).step_by(FUNDED_EVERY as usize)
+}
 
 /// All the rescues of a run.
 pub(super) struct Wallets {
     shared: Arc<Shared>,
     rng: ChaCha8Rng,
     channels: u32,
+    /// From when on the funding has confirmed, and the last channel that has any.
+    funded: Option<(Instant, u32)>,
     playing: JoinSet<Outcome>,
     outcomes: Vec<Outcome>,
 }
@@ -86,6 +97,7 @@ pub(super) struct Rescue {
     class: Class,
     pub(super) path: Path,
     number: u32,
+    is_funded: bool,
     node: usize,
     /// When its clock starts.
     due: Instant,
@@ -123,9 +135,15 @@ impl Wallets {
                 staked_sat,
             }),
             channels: 0,
+            funded: None,
             playing: JoinSet::new(),
             outcomes: Vec::new(),
         }
+    }
+
+    /// Says when the [`funded_channels`] of `span` will have confirmed.
+    pub(super) fn funded(self, from: Instant, span: Duration) -> Self {
+        Self { funded: funded_channels(span).last().map(|last| (from, last)), ..self }
     }
 
     /// Plays a class on each of its paths during `span`, in which `blocks` come.
@@ -152,7 +170,10 @@ impl Wallets {
             let due = (slot + class.gap().mul_f64(self.rng.random())).min(span.end);
             let (shared, node) =
                 (self.shared.clone(), self.shared.cast.entry_node(class, path, nth));
-            Rescue { shared, class, path, number: self.channels, node, due }
+            let number = self.channels;
+            let is_funded = number.is_multiple_of(FUNDED_EVERY)
+                && self.funded.is_some_and(|(from, last)| from <= due && number <= last);
+            Rescue { shared, class, path, number, is_funded, node, due }
         };
         slots.take_while(|slot| *slot < span.end).enumerate().map(rescue).collect()
     }
@@ -386,7 +407,8 @@ impl Rescue {
     }
 
     fn channel(&self) -> Channel {
-        Channel::new(self.number, self.path)
+        let make = if self.is_funded { Channel::funded } else { Channel::new };
+        make(self.number, self.path)
     }
 }
 

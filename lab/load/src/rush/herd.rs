@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use ferro_chain::wallet::{FAUCET_ADDRESS, TxBuilder, Utxo};
 use ferro_chain::{Tx, Txid};
+use ferro_launcher::NodeEntry;
 use ferro_measure::{Ledger, PROMISED_S};
 use ferro_rpc::client::{CallError, Client, Reply};
 use futures_util::future::{join_all, try_join_all};
@@ -28,7 +29,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Stage;
 use super::report::Row;
 use crate::LoadError;
-use crate::hostile::{Channel, Path, hex_all};
+use crate::hostile::{Channel, Path, funding, hex_all};
 use crate::stages::Timeline;
 use crate::watcher::{BuilderView, Watched};
 
@@ -83,13 +84,24 @@ struct Herd {
     open: Vec<Open>,
 }
 
-pub(super) async fn play(stage: &Stage, closes: u32, blocks: u32) -> Result<Vec<Row>, LoadError> {
+/// The channels of so many closes, which must be [funded](funding) first.
+pub(crate) fn channels(closes: u32) -> impl Iterator<Item = u32> {
+    (1..=closes).map(|nth| FIRST_CHANNEL + nth)
+}
+
+pub(super) async fn play(
+    stage: &Stage,
+    nodes: &[NodeEntry],
+    closes: u32,
+    blocks: u32,
+) -> Result<Vec<Row>, LoadError> {
     let (run, promised) = (&stage.run, Duration::from_secs_f64(PROMISED_S));
     let (mut herd, mut all) = (Herd::new(run.setup.seed, closes), Vec::new());
     for round in 0..blocks {
         let (left_out, calls) = block_in_place(|| herd.sign_round());
         sleep_until(run.start + stage.block_interval * round + stage.block_interval / 6).await;
         let block = choose_block(&run.nodes[0].client, &left_out).await?;
+        block_in_place(|| funding::chill(nodes));
         let height = run.setup.height + round + 1;
         let operators = calls.into_iter().zip(run.setup.builders..);
         let operators = operators
@@ -171,7 +183,7 @@ impl Herd {
     }
 
     fn close(&mut self, class: Class, number: u32, fee_sat: u64) -> Call {
-        let txs = Channel::new(number, Path::Courier).rescue_paying(fee_sat);
+        let txs = Channel::funded(number, Path::Courier).rescue_paying(fee_sat);
         let call = self.call(class, number, &txs);
         self.open.push(Open { number, fee_sat, txs });
         call

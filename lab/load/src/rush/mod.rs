@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::report::Report;
 pub(crate) use self::report::{Row, Table};
+use crate::hostile::funding;
 use crate::lookout::Lookout;
 use crate::stages::NodeStages;
 use crate::{Begun, LoadError, Run, closing, sender};
@@ -68,6 +69,10 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     if options.has_own_cores {
         cores::set_apart(network.nodes())?;
     }
+    if let Kind::Herd { closes, blocks } = options.kind {
+        let txs = funding::of(herd::channels(closes.saturating_mul(blocks)));
+        funding::confirm(network.nodes(), shape.block_vbytes, &txs).await?;
+    }
     let block_interval = Duration::from_secs(options.network.block_interval_s.into());
     let relays = shape.builders..shape.nodes;
     let (intervals, entry_nodes, poll_period) = match options.kind {
@@ -92,7 +97,9 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let lookout = Lookout::start(&run, poll_period, &mut observers);
     let stage = Stage { run: run.clone(), lookout, block_interval };
     let rows = match options.kind {
-        Kind::Herd { closes, blocks } => herd::play(&stage, closes, blocks).await?,
+        Kind::Herd { closes, blocks } => {
+            herd::play(&stage, network.nodes(), closes, blocks).await?
+        }
         Kind::Outages => outages::play(&stage, &mut network).await?,
     };
     run.is_cut_short.store(true, Ordering::Relaxed);
