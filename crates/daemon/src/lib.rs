@@ -22,6 +22,7 @@ mod hosts;
 mod logs;
 mod main_loop;
 mod pace;
+mod read_ahead;
 mod restart;
 pub mod rpc;
 mod stages;

@@ -13,6 +13,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
+use ferro_chain::ChainView;
 use ferro_node::{CallId, Input, Node, Output, Write};
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_relay::{CloseReason, LinkAction};
@@ -29,6 +30,7 @@ use crate::headroom::Headroom;
 use crate::holding::Holding;
 use crate::hosts::Hosts;
 use crate::pace::Pace;
+use crate::read_ahead::ReadAhead;
 use crate::rpc::EventLog;
 use crate::stages::{self, Stage};
 use crate::storage::Storage;
@@ -57,6 +59,7 @@ pub(crate) struct MainLoop {
     /// Where each dial that is under way really went.
     dials: HashMap<LinkId, Contact>,
     storage: Storage,
+    read_ahead: ReadAhead,
     /// Only a member has one.
     group_log: Option<GroupLog>,
     events: EventLog,
@@ -105,6 +108,7 @@ impl MainLoop {
             links,
             hosts,
             dials: HashMap::new(),
+            read_ahead: ReadAhead::new(storage.readers.clone()),
             storage,
             group_log,
             events,
@@ -199,6 +203,11 @@ impl MainLoop {
             }
             Source::Links => {
                 if let Some(event) = self.links.next_event(work) {
+                    if let Event::Message { message, .. } = &event
+                        && work != Work::Strangers
+                    {
+                        self.read_ahead.handle_message(message, self.links.now());
+                    }
                     self.handle_event(event);
                     self.links.charge_for_event();
                 }
@@ -217,6 +226,7 @@ impl MainLoop {
             None => self.links.flush(),
         }
         self.has_urgent_output = false;
+        self.read_ahead.end_turn(self.node.chain().time_waited(), started, self.links.now());
         for times in self.node.take_rescue_times() {
             stages::observe(Stage::Intake, times.queued);
             stages::observe(Stage::Verifying, times.verifying);

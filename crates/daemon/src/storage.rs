@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use ferro_chain::HeaderId;
+use ferro_chain::{ChainStore, HeaderId};
 use ferro_node::{
     Disk, Incomplete, Input, Loss, Node, SALVAGE_MARK, SavedReader, StorageError, StoreId,
     Timestamp, Write,
@@ -28,6 +28,7 @@ pub use self::runs::Reach;
 use self::witness::Fact;
 pub(crate) use self::witness::{HeightNote, Witness};
 use crate::handle::Request;
+use crate::read_ahead::Readers;
 use crate::{NodeHandle, StartError};
 
 const SAVED_DIR: &str = "saved";
@@ -39,6 +40,7 @@ const NETWORK_FILE: &str = "network";
 const NEW_NETWORK_FILE: &str = "chain/new-network";
 
 pub(crate) struct Storage {
+    pub(crate) readers: Arc<Readers>,
     saved: SavedStore,
     identity: Arc<Identity>,
     format: Arc<Format>,
@@ -100,13 +102,23 @@ impl Storage {
         });
         let chain = DiskChainStore::open_for(&path.join(CHAIN_DIR), may_prune)?;
         let chain = Arc::new(chain.with_rulings_also_in(&path.join(RULINGS_DIR)));
+        let coins = chain.clone();
+        let readers = Arc::new(Readers::new(move |coin| _ = coins.output(coin))?);
         let contacts = dir.recall(CONTACTS_FILE);
         let (has_had_peers, contacts) = (contacts.is_some(), contacts.unwrap_or_default());
         let contacts = String::from_utf8_lossy(&contacts);
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
         let is_new_network = dir.recall(NEW_NETWORK_FILE).is_some();
         Ok((
-            Self { saved, identity, format, ceiling: Arc::new(ceiling), dir, height_note: None },
+            Self {
+                readers,
+                saved,
+                identity,
+                format,
+                ceiling: Arc::new(ceiling),
+                dir,
+                height_note: None,
+            },
             Disk {
                 chain,
                 saved: records,

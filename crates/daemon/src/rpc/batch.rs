@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use axum::http::StatusCode;
+use ferro_chain::Tx;
 use ferro_node::{BatchId, Call};
 use ferro_rpc::auth::Role;
 use ferro_rpc::limit::{Permit, may_go_on};
@@ -221,6 +222,14 @@ async fn read_together(
     }
 }
 
+fn package_of(call: &Call) -> Option<&[Tx]> {
+    match call {
+        Call::Submit(submission) => Some(&submission.txs),
+        Call::Routed(_, call) => package_of(call),
+        _ => None,
+    }
+}
+
 async fn submit_together(
     backend: &Backend,
     (call, finish): (Call, Finish),
@@ -238,6 +247,10 @@ async fn submit_together(
         calls.push((call, finish));
     }
     let places = backend.admission.enter(lane, calls.len()).await;
+    backend
+        .readers
+        .read(Vec::from_iter(calls.iter().filter_map(|(call, _)| package_of(call))))
+        .await;
     let admitted_at = Instant::now();
     let batch = (calls.len() > 1).then(|| BatchId(BATCHES.fetch_add(1, Relaxed)));
     let in_order = |call| match batch {

@@ -60,6 +60,7 @@ use crate::config::{Config, NodeFile};
 use crate::error::StartError;
 use crate::handle::QUESTIONS;
 use crate::hosts::Hosts;
+use crate::read_ahead::Readers;
 pub use crate::storage::Reach;
 use crate::{NodeHandle, Stopped, storage};
 
@@ -96,6 +97,7 @@ struct Shared {
     events: EventLog,
     hosts: Arc<Hosts>,
     store: Arc<storage::Identity>,
+    readers: Arc<Readers>,
     admission: admission::Admission,
     turns: ByRole<Turns>,
     coalescer: coalescer::Coalescer,
@@ -120,7 +122,7 @@ impl Server {
         node: NodeHandle,
         events: EventLog,
         hosts: Arc<Hosts>,
-        store: Arc<storage::Identity>,
+        (store, readers): (Arc<storage::Identity>, Arc<Readers>),
     ) -> Result<Self, StartError> {
         let address = config.node.rpc.listen;
         let listener = server::bind(address).map_err(|error| StartError::Listen {
@@ -147,6 +149,7 @@ impl Server {
             events,
             hosts,
             store,
+            readers,
             admission: admission::Admission::new(),
             turns: ByRole::new(Turns::new),
             coalescer: coalescer::Coalescer::new(),
