@@ -28,6 +28,8 @@ const LAST: u32 = 6;
 const FIRST_BY_COURIER: usize = 3;
 /// A parcel that most builders have never answered for goes on, at waits that double up to this.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// Carriers cannot take more packages than this in time. Their signed answers would only keep the node from the rest.
+const MOST_GOING_ROUND: usize = 256;
 
 /// What an attempt finds when it is due.
 #[derive(Clone, Copy)]
@@ -72,6 +74,9 @@ impl Sender {
         now: Moment,
     ) -> &mut Attempt {
         self.parcels.entry(id).and_modify(|parcel| parcel.is_new = true);
+        if self.parcels[&id].is_in_herd && self.due.len() >= MOST_GOING_ROUND {
+            self.timers.crowded_until = now + STEP * (LAST + 1);
+        }
         let attempt = self.expect(id, builders, carrier, now);
         attempt.silent |= builders;
         attempt
@@ -139,7 +144,9 @@ impl Sender {
         let spared = if parcel.is_rescue() { 0 } else { self.builders.spared() };
         let expected = running & self.builders.taking(parcel.priority, now) & !spared;
         // A new package goes through carriers even to a builder that answers us about others.
-        let goes_round = parcel.is_rescue() && self.may_be_carried(parcel.is_package);
+        let is_one_of_many = parcel.is_in_herd && now < self.timers.crowded_until;
+        let goes_round =
+            parcel.is_rescue() && self.may_be_carried(parcel.is_package) && !is_one_of_many;
         let (missing, age) =
             (missing(expected, if goes_round { silent } else { carried }), now - attempt.began_at);
         let silence = Silence {

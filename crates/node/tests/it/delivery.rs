@@ -2,6 +2,7 @@
 
 mod confirmed;
 mod full_relays;
+mod herds;
 mod passing_on;
 mod shapes;
 mod sizes;

@@ -1,0 +1,53 @@
+//! Many packages at once, among more builders than each is offered to.
+
+use ferro_node::BatchId;
+
+use super::*;
+
+const MANY: usize = 10;
+const OPERATOR: usize = MANY;
+
+fn operator_and_a_carrier() -> Rig {
+    let mut rig = settled(Rig::new(network(MANY, 2, 1_000_000, true), 1));
+    submit_at(&mut rig, OPERATOR, &[&payment(0, 5_000)], true);
+    rig.delay = Duration::from_millis(20);
+    rig
+}
+
+fn send_herd(rig: &mut Rig, closes: u32) -> Vec<Tx> {
+    let close = |coin| TxBuilder::new([Utxo::genesis(coin)]).version(3).fee_sat(5_000).ecdsa();
+    let herd = Vec::from_iter((1..=closes).map(|coin| close(coin).build()));
+    for (tx, nth) in herd.iter().zip(0..) {
+        let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true };
+        rig.call(OPERATOR, Call::Batched(BatchId(nth / 100), Call::Submit(submission).into()));
+    }
+    herd
+}
+
+fn holders(rig: &Rig, tx: &Tx) -> usize {
+    (0..MANY).filter(|builder| rig.node(*builder).pool().contains(&tx.txid())).count()
+}
+
+#[test]
+fn a_herd_that_slow_builders_are_answering_stays_off_the_carriers() {
+    let mut rig = operator_and_a_carrier();
+    rig.hosts[..MANY].iter_mut().for_each(|it| it.signature_time = Duration::from_millis(6));
+    let herd = send_herd(&mut rig, 600);
+    run_ms(&mut rig, 10_000);
+    assert!(herd.iter().all(|tx| holders(&rig, tx) == MANY));
+    let own = rig.node(OPERATOR).delivery().stats().own;
+    assert_eq!((own.retries, own.questions), (0, 0));
+}
+
+#[test]
+fn a_herd_reaches_every_builder_although_its_node_dies_after_a_few() {
+    let mut rig = operator_and_a_carrier();
+    let herd = send_herd(&mut rig, 600);
+    while holders(&rig, &herd[herd.len() - 1]) == 0 {
+        run_ms(&mut rig, 1);
+    }
+    rig.kill(OPERATOR, 0);
+    assert!(herd.iter().filter(|tx| holders(&rig, tx) < MANY / 2).count() > herd.len() / 2);
+    run_ms(&mut rig, 5_000);
+    assert!(herd.iter().all(|tx| holders(&rig, tx) == MANY));
+}
