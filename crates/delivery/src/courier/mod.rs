@@ -224,18 +224,26 @@ impl Courier {
         &mut self,
         id: ParcelId,
         builders: BuilderSet,
-        is_lone: bool,
+        (is_lone, follows_herd): (bool, bool),
         now: Moment,
     ) -> Option<BuilderSet> {
-        let is_in_herd = self.gathering.is_crowded(is_lone, now);
-        let fit = builders & self.answering(now) & !self.busy;
-        let mut left = if is_in_herd && !is_lone && fit.count_ones() > FEW { fit } else { 0 };
-        let (before, after) = self.builders.split_at(self.first_entry);
-        let entries = after.iter().chain(before).filter(|(_, bit)| bit & fit != 0);
-        entries.take(HERD_ENTRIES).for_each(|(_, bit)| left &= !bit);
+        let is_in_herd = follows_herd && !is_lone || self.gathering.is_crowded(is_lone, now);
+        let all = builders & self.reach;
+        let is_shared_out = is_in_herd && !is_lone && all.count_ones() > FEW;
+        let left = if is_shared_out { all & !self.entries(all, now) } else { 0 };
         self.gathering.add(NewPackage { id, builders: builders & !left, is_lone }, is_in_herd, now);
         self.next_timeout = self.next_timeout.min(self.gathering.poll_timeout());
         is_in_herd.then_some(left)
+    }
+
+    /// Those of `builders` that a herd is offered to. The slow and the unlinked come last.
+    fn entries(&self, builders: BuilderSet, now: Moment) -> BuilderSet {
+        let fit = self.answering(now) & !self.busy;
+        let (before, after) = self.builders.split_at(self.first_entry);
+        let in_turn = |some: BuilderSet| {
+            after.iter().chain(before).map(|(_, bit)| *bit).filter(move |bit| bit & some != 0)
+        };
+        in_turn(builders & fit).chain(in_turn(builders & !fit)).take(HERD_ENTRIES).sum()
     }
 
     /// Those of `builders` that are briskly taking first offers, and have yet to come to this one.

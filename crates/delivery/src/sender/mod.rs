@@ -42,6 +42,8 @@ use crate::{Contents, Context, Courier};
 const CONFIRMED_KEPT_FOR: Duration = Duration::from_secs(300);
 /// Bounds those parcels while a builder is dead: about 20,000 rescues. The oldest go first.
 const CONFIRMED_BYTES: u64 = 16 << 20;
+/// A package of a batch that comes this soon after one of a large herd is part of it, however slowly the node saves them.
+const HERD_GAP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Sender {
     pub courier: Courier,
@@ -166,11 +168,14 @@ impl Sender {
             return self.ask(id, lacking, cx.now);
         }
         self.courier.warm_up(cx.now);
-        let postponed = self.courier.offer_new(id, lacking, is_lone, cx.now);
+        let is_crowded = self.was_crowded(HERD_GAP, cx.now);
+        let postponed = self.courier.offer_new(id, lacking, (is_lone, is_crowded), cx.now);
         let is_in_herd = postponed.is_some();
         self.parcels.entry(id).and_modify(|parcel| parcel.is_in_herd = is_in_herd);
         self.courier.handle_timeout(&self.parcels, cx.outbox, cx.now);
-        let lacks_courier = 2 * self.courier.links() < self.builders.others.count_ones() as usize;
+        // Any link will do for a large herd, of which carriers could take only a little.
+        let least = if is_in_herd && is_crowded { 1 } else { self.builders.others.count_ones() };
+        let lacks_courier = 2 * self.courier.links() < least as usize;
         if lacks_courier && self.permissions.packages_by_carrier {
             self.send_first(id, cx);
         } else if !is_in_herd && self.permissions.packages_by_carrier && !self.is_answered(cx.now) {

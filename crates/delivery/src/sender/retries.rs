@@ -75,11 +75,16 @@ impl Sender {
     ) -> &mut Attempt {
         self.parcels.entry(id).and_modify(|parcel| parcel.is_new = true);
         if self.parcels[&id].is_in_herd && self.due.len() >= MOST_GOING_ROUND {
-            self.timers.crowded_until = now + STEP * (LAST + 1);
+            self.timers.crowded_at = Some(now);
         }
         let attempt = self.expect(id, builders, carrier, now);
         attempt.silent |= builders;
         attempt
+    }
+
+    /// Whether a large herd has grown within this time.
+    pub(super) fn was_crowded(&self, span: Duration, now: Moment) -> bool {
+        self.timers.crowded_at.is_some_and(|at| now - at < span)
     }
 
     /// A builder holds or refuses a parcel.
@@ -144,7 +149,7 @@ impl Sender {
         let spared = if parcel.is_rescue() { 0 } else { self.builders.spared() };
         let expected = running & self.builders.taking(parcel.priority, now) & !spared;
         // A new package goes through carriers even to a builder that answers us about others.
-        let is_one_of_many = parcel.is_in_herd && now < self.timers.crowded_until;
+        let is_one_of_many = parcel.is_in_herd && self.was_crowded(STEP * (LAST + 1), now);
         let goes_round =
             parcel.is_rescue() && self.may_be_carried(parcel.is_package) && !is_one_of_many;
         let (missing, age) =

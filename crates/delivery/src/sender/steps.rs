@@ -52,8 +52,8 @@ pub(super) struct Timers {
     has_stalled: bool,
     /// Until when the last attempt that most builders left unanswered is held against them.
     pub unanswered_until: Moment,
-    /// Until when a herd is too large to go through carriers to builders that answer the courier.
-    pub crowded_until: Moment,
+    /// When a herd last grew that is too large to go through carriers to builders that answer the courier.
+    pub crowded_at: Option<Moment>,
     /// When all carriers may next be asked about an old parcel.
     pub probe_at: Moment,
     /// When a round is next for ordinary payments too.

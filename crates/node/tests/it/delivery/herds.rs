@@ -40,6 +40,17 @@ fn a_herd_that_slow_builders_are_answering_stays_off_the_carriers() {
 }
 
 #[test]
+fn builders_that_are_out_of_reach_do_not_have_a_herd_sent_to_all_the_others() {
+    let mut rig = operator_and_a_carrier();
+    (0..3).for_each(|builder| rig.cut(OPERATOR, builder));
+    let herd = send_herd(&mut rig, 600);
+    run_ms(&mut rig, 10_000);
+    assert!(herd.iter().all(|tx| holders(&rig, tx) == MANY));
+    let offers = rig.node(OPERATOR).courier().stats().offers;
+    assert!(offers < 5 * 600, "{offers}");
+}
+
+#[test]
 fn a_herd_reaches_every_builder_although_its_node_dies_after_a_few() {
     let mut rig = operator_and_a_carrier();
     let herd = send_herd(&mut rig, 600);
