@@ -23,8 +23,8 @@ const MAX_BYTES: usize = 1 << 20;
 pub(super) struct Dependents {
     /// The check that each transaction is in, or follows.
     checks: HashMap<Txid, u64, KeyedHasher>,
-    /// The check of each package by its [name](Self::name_of), and whether that is a rescue's.
-    originals: HashMap<u64, (u64, bool), KeyedHasher>,
+    /// The check of each package by its [name](Self::name_of), and the class that it is for.
+    originals: HashMap<u64, (u64, Work), KeyedHasher>,
     by_check: BTreeMap<u64, Vec<Candidate>>,
     bytes: usize,
 }
@@ -38,15 +38,16 @@ impl Dependents {
 
     /// Notes that `check` has to end before anything can spend from `leader`.
     pub fn lead(&mut self, check: u64, leader: &Candidate) {
-        self.originals.insert(self.name_of(leader), (check, leader.work == Work::Rescues));
+        self.originals.insert(self.name_of(leader), (check, leader.work));
         self.note_txs(check, leader);
     }
 
     /// The check of the very same package, unless that waits in a slower line than this one's would.
     pub fn check_of_copy(&self, candidate: &Candidate) -> Option<u64> {
-        let &(check, is_rescues) = self.originals.get(&self.name_of(candidate))?;
-        (self.may_wait(candidate) && (is_rescues || candidate.work != Work::Rescues))
-            .then_some(check)
+        let &(check, work) = self.originals.get(&self.name_of(candidate))?;
+        let is_slower =
+            work != candidate.work && (work == Work::Fresh || candidate.work == Work::Rescues);
+        (self.may_wait(candidate) && !is_slower).then_some(check)
     }
 
     /// The check that a package which lacks `parent` may wait for.

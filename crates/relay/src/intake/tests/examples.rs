@@ -90,7 +90,9 @@ fn gossip_that_waits_for_its_one_thread_holds_back_nothing_that_is_carried() {
     assert!(stuck.len() == 4 && stuck.iter().all(SignatureJob::is_gossip));
 
     let Origin::Gossip(link) = peer else { unreachable!() };
-    let payments = Vec::from_iter((3_000..3_300).map(|coin| spend([coin]).fee_sat(900).build()));
+    // Gossip is verifying the first ten already.
+    let coins = (10..20).chain(3_000..3_290);
+    let payments = Vec::from_iter(coins.map(|coin| spend([coin]).fee_sat(900).build()));
     for payment in payments.chunks(1) {
         rig.submit(Origin::Carried(link, Cargo::Payment), payment, 0);
     }
@@ -101,7 +103,7 @@ fn gossip_that_waits_for_its_one_thread_holds_back_nothing_that_is_carried() {
 
     stuck.into_iter().for_each(|job| _ = rig.finish(job));
     rig.settle();
-    assert_eq!(rig.pool.len(), 302 + 2_990);
+    assert_eq!(rig.pool.len(), 292 + 2_990);
 }
 
 #[test]
