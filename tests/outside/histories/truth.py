@@ -176,6 +176,10 @@ class Truth:
             return False
         return not any(txid in d["maybe"] or self.rivals(txid) & d["maybe"] for d in self.bumps(c, until))
 
+    def always_beats(self, d, txid):
+        """A member of `d` double-spends it, or every rung does. Some rungs may never be shown."""
+        return bool(self.rivals(txid) & set(d["txs"])) or bool(d["rungs"]) and set(d["rungs"]) <= self.rivals(txid)
+
     def has_ended(self, c, txid, at):
         """Why `c` surely no longer holds it, if so."""
         if c["node"] in RIVALS and any(f["kind"] == "old" for f in self.troubles([c["node"]], c["t0"], at)):
@@ -186,7 +190,7 @@ class Truth:
                     if name == txid or not self.bumps(c, e["t"]) and not self.may_be_buried(c["all"], e["t"], self.o["keep"]):
                         return "abandoned"
         bumps = sorted(self.bumps(c, at), key=lambda d: d["t0"])
-        if bumps and bumps[0]["t"] < at and self.is_surely_superseded(c, bumps[0]) and self.rivals(txid) & set(bumps[0]["all"]):
+        if bumps and bumps[0]["t"] < at and self.is_surely_superseded(c, bumps[0]) and self.always_beats(bumps[0], txid):
             return "beaten"
         for e in self.ends[c["node"], tuple(c.get("funding") or ())]:
             if e["is"] == "ack" and e["t0"] > c["end"] and e["t"] < at and any(self.sent.get(a, FOREVER) > e["t"] for a in self.ancestors(c["all"][0])):
