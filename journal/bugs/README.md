@@ -8,10 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-719 of 740 are fixed, and 13 are physical limits.
+719 of 741 are fixed, and 13 are physical limits.
 
 ## Open
 
+- If a node's clock was once fast, then until that time has come its backup or store can end later calls that a stand-in or a new machine has acknowledged. Have wallets send those again after the restore or merge. ([Details](one-fast-stamp-outranks-another-stores-later-calls.md))
 - After a lost disk, an old ladder that is sent again before the restore can end its own bump. Restore first, or send the bump again too. ([Details](repeat-after-a-loss-ends-a-restored-bump.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -69,6 +70,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
 | [one-disk-counts-as-two](one-disk-counts-as-two.md) | 1 | lost data, wrong answer | fixed |
 | [one-failed-read-stops-a-member-in-silence](one-failed-read-stops-a-member-in-silence.md) | 1 | lost data, wrong answer, crash or hang | fixed |
+| [one-fast-stamp-outranks-another-stores-later-calls](one-fast-stamp-outranks-another-stores-later-calls.md) | 1 | lost data | **open** |
 | [one-members-disk-revives-a-disarmed-record](one-members-disk-revives-a-disarmed-record.md) | 1 | lost data, crash or hang | fixed |
 | [overlapping-backups-destroy-the-backup](overlapping-backups-destroy-the-backup.md) | 1 | lost data | fixed |
 | [package-sent-again-ends-a-restored-arming](package-sent-again-ends-a-restored-arming.md) | 1 | lost data | fixed |

@@ -1,0 +1,52 @@
+"""A clock was once fast, and has long been right. Its stamps are still ahead when two stores meet."""
+from fork_cases import restart
+from harness import CASES, Net, Tx, case, coin, need, promise, run_cases
+from storage_cases import arm, channel, done, packages, pair, point, state
+
+CASES.clear()  # those of the imported files
+
+
+def justice_after_a_stand_in(once_ahead_s: int) -> str | int | None:
+    with Net(relays=2) as (builder, relay, stand_in):
+        pair(builder, relay)
+        (_, justice), own, other = channel(1), builder.dir / "own", builder.dir / "other"
+        restart([relay], once_ahead_s).accept(Tx([coin(9)], 2_000))
+        restart([relay], 0)
+        done(packages(relay, "backup", own))
+        [relay.accept(Tx([coin(k)], 2_000)) for k in range(10, 15)]
+        relay.abandonarmed(point(1))
+        relay.stop()
+        done(packages(stand_in.start(addnode=[builder]).reaches(1), "restore", own))
+        arm(stand_in, justice, 1)
+        done(packages(stand_in, "backup", other))
+        done(packages(relay.again().reaches(1), "restore", other, "--merge"))
+        return state(relay, justice)
+
+
+@case
+def stand_ins_arming_outlasts_the_merge_although_a_clock_was_once_fast() -> None:
+    need((got := justice_after_a_stand_in(0)) == "armed", f"control: {got}")
+    promise((got := justice_after_a_stand_in(3_600)) == "armed", f"the justice that the stand-in acknowledged is {got}")
+
+
+def justice_after_a_new_machine(once_ahead_s: int) -> str | int | None:
+    with Net(relays=1) as (builder, relay):
+        pair(builder, relay)
+        (_, justice), file = channel(1), builder.dir / "backup"
+        restart([relay], once_ahead_s).accept(Tx([coin(9)], 2_000))
+        restart([relay], 0).abandonarmed(point(1))
+        done(packages(relay, "backup", file))
+        relay.replace_disk()
+        arm(relay.again().reaches(1), justice, 1)
+        done(packages(relay, "restore", file, "--merge"))
+        return state(relay, justice)
+
+
+@case
+def arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast() -> None:
+    need((got := justice_after_a_new_machine(0)) == "armed", f"control: {got}")
+    promise((got := justice_after_a_new_machine(3_600)) == "armed", f"the acknowledged justice is {got}")
+
+
+if __name__ == "__main__":
+    run_cases()
