@@ -13,7 +13,11 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - `a_block_is_not_denied_while_its_only_holder_is_still_on_it_or_down` failed three times on busy cores, twice with the feed. In the one that was read, the killed holder came back without its losing block. f7429a71 lost its tip in 6 of 8 kills right after a block, so the kill probably came before the write.
 - The control of `limit_builder_that_was_long_down_needs_a_named_peer` was not ready after a short stop, once, on overloaded cores.
 - In [the hostile runs with probes](questions-and-revivals.md), relays read 4.6 bytes for each byte of traffic, against 3.4 in one run of f7429a71.
-- [Ten checks are looser](reviewing-the-checks.md#the-review-from-f7429a71-on) than they were or should be.
+- Of 1,500 fresh seeds of `a_tower_keeps_its_promises` and 2,250 of `twins_offer_the_same`, from 700000 on, 17 failed. Ten were [two](bugs/contested-record-hides-a-beaten-parent.md) [bugs](bugs/child-of-a-fired-parent-stays-armed.md). Eight fail now, and by their stories none loses a record:
+  - In 700080, 700273, 700366 and 701215 an armed record fires before the model finds it due. In three its saved parent has a pooled rival, but is under the floor too, which counts as pooled.
+  - In 700014 and 701446 the audit misses a remainder that was buried as soon as it was saved.
+  - In 700096 a confirmed ladder does not note a beaten ancestor of one of its dead rungs.
+  - In 700365 a ladder with no acceptable rung shows one whose parent is missing, and its `asked` is false.
 
 ## Read only
 

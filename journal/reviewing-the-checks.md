@@ -143,17 +143,20 @@ A separate model review read every changed check up to dd7a0be2. The models' new
 
 Two were made strict again. `tools/storms` listed the census as expected to fail, which would have excused a collapse too, so it now fails. And the histories' checker skipped a waiting package's refusal after a climb.
 
-These are still looser, worst first.
+Ten more were looser. Nine have been tightened since. The tenth is `without_history` in the model of restores, which covers [a repeat after a loss](bugs/repeat-after-a-loss-ends-a-restored-bump.md).
 
-| Check | What could pass | The cure |
+| Check | What could pass | Now |
 |---|---|---|
-| `histories/ladder_checks.py`, `allowed` | Seed 920005's real climb to the top. A side rival's allowance counts a rung that was never shown. | Count only rungs seen before the rival. |
-| `member_that_awaits_its_upgrade_pays_no_bumped_ladder` | Nearly anything, since an old member can reach no upgraded builder. | Assert at that member that the ladder has ended. |
-| `arming/restoring/model.rs`, `without_history` | A repeat after a loss that ends a record, even once its first call is restored. That covers [an open bug](bugs/repeat-after-a-loss-ends-a-restored-bump.md). | Allow it only until the restore, and name the bug. |
-| `histories/truth.py`, `may_rest` | A ladder that never climbs, and was first sent after its parents confirmed. | Ask whether they came unconfirmed. |
-| The same, `is_behind_a_ladder` | A ladder that all builders lack, when one refuses it. | Excuse only those that refuse. |
-| The same, `is_surely_superseded` | A bump that ends nothing, after it was abandoned and sent again. | Ignore calls from before an abandonment. |
-| The tower's model, `armings.rs` | A firing on a parent that the node wrongly shows. | Require a live record of the model to have it. |
-| `a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all` | About 500 ms after the fallback, where it allowed 250. | Restore the 250 ms. |
-| `batch_model.py`, `one_batch_fails` | A stale -28 as a clear answer. | Reject it there. |
-| The same, `are_alike` | That answer as any error but -20. | Require a real refusal. |
+| `histories/ladder_checks.py`, `allowed` | Seed 920005's real climb to the top. A side rival's allowance counted a rung that was never shown. | It counts only the first rung, and nothing once the ladder has left that. |
+| `member_that_awaits_its_upgrade_pays_no_bumped_ladder` | Nearly anything, since an old member can reach no upgraded builder. | That member has ended the ladder, or the gateway is not `ok`. After its upgrade it has ended it, and pays nothing. |
+| `histories/truth.py`, `may_rest` | A ladder that never climbs, and was first sent after its parents confirmed. | It asks whether they can have come unconfirmed. |
+| The same, `is_behind_a_ladder` | A ladder that all builders lack, when one refuses it. | It excuses only those that refuse. |
+| The same, `is_surely_superseded` | A bump that ends nothing, after it was abandoned and sent again. | It ignores calls from before an abandonment. |
+| The tower's model, `armings.rs` | A firing on a parent that the node wrongly shows. | A record, firing or remainder of the model must have it. |
+| `a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all` | About 500 ms after the fallback | 250 ms again |
+| `batch_model.py`, `one_batch_fails` | A stale -28 as a clear answer. | It is rejected. |
+| The same, `are_alike` | That answer as any error but -20. | It needs a real refusal. 75 new seeds pass. |
+
+The review had asked the old member itself to end the ladder. It does not: it stops at the first entry that it cannot read, as [that bug's page](bugs/old-member-pays-a-ladder-that-was-bumped.md) says, and the gateway is `degraded`.
+
+The histories' checker also [learned four rules](runs/histories.md#with-the-stricter-checker) from false alarms. The tower's model learned one from seed 500475. A ladder had fired, was armed again with other `blocks` while its parent was gone, and was then disarmed. The node keeps the `blocks` that had fired, since the wallet has taken the others back. The model now demands that, and the specification says it.
