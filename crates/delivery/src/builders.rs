@@ -38,6 +38,8 @@ pub(crate) struct Builders {
     /// By the last heartbeats on our own links, which no peer can delay.
     pub busy: BuilderSet,
     pub swamped: BuilderSet,
+    /// Those that say that they are.
+    congested: BuilderSet,
     /// The median of their counts of listeners.
     listeners: u32,
     beats: Vec<Option<Heard>>,
@@ -83,6 +85,7 @@ impl Builders {
             others: all & !own,
             busy: 0,
             swamped: 0,
+            congested: 0,
             listeners: 0,
             beats: vec![None; ids.len()],
             signed_at: vec![None; ids.len()],
@@ -109,10 +112,12 @@ impl Builders {
             let forgotten_ms = ((at - old.at) / FORGETTING).as_millis() as i64;
             (ahead_ms.wrapping_sub(old.quickest_ms) - forgotten_ms).max(0)
         });
-        let strained_until = match late_ms >= BUSY_MS || status.is_behind {
+        let strained_until = match late_ms >= BUSY_MS || status.is_behind || status.is_congested {
             true => now + STRAIN_LASTS,
             false => before.map_or(Moment::START, |old| old.strained_until),
         };
+        self.congested = self.congested & !bit_of(builder)
+            | if status.is_congested { bit_of(builder) } else { 0 };
         let (quickest_ms, tip, listeners) =
             (ahead_ms.wrapping_sub(late_ms), status.tip, status.listeners);
         let old = self.beats[usize::from(builder)].replace(Heard {
@@ -153,7 +158,23 @@ impl Builders {
 
     /// The busy builders, while they are few enough for the others to do their work. They get only first copies.
     pub fn spared(&self) -> BuilderSet {
-        if is_most(self.others & !self.busy, self.others) { self.busy } else { 0 }
+        let are_few = |some: &BuilderSet| is_most(self.others & !some, self.others);
+        [self.busy | self.congested, self.busy].into_iter().find(are_few).unwrap_or(0)
+    }
+
+    /// Whether most are busy, so that this node's own network is probably full.
+    pub fn are_most_busy(&self) -> bool {
+        is_most(self.busy, self.others)
+    }
+
+    /// Whether they have so many couriers that each link counts.
+    pub fn are_crowded(&self) -> bool {
+        !self.slack().is_zero()
+    }
+
+    /// How much longer than a round their heartbeats are apart.
+    pub fn beats_slack(&self) -> Duration {
+        (self.slack() / 3).min(Duration::from_secs(5))
     }
 
     /// Those whose heartbeats have lately come late by any way, or have said that they are behind.
@@ -163,7 +184,7 @@ impl Builders {
 
     /// Those whose next heartbeat is overdue. A large network's come less often.
     pub fn overdue(&self, now: Moment) -> BuilderSet {
-        let then = now.earlier_by(OVERDUE + self.slack() / 4);
+        let then = now.earlier_by(OVERDUE + self.beats_slack());
         self.those(|beat| beat.at < then)
     }
 

@@ -13,7 +13,7 @@ use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, builder_bit};
 use ferro_wire::{LinkId, Message, Moment, Purpose};
 use rand::Rng;
 
-use crate::builders::{Builders, is_most};
+use crate::builders::Builders;
 use crate::carrier::{Carrier, Ways};
 use crate::sender::{Permissions, Sender, SenderStats};
 use crate::{
@@ -237,7 +237,7 @@ impl Delivery {
 
     /// Whether most builders' heartbeats come late, so that this node's own network is probably full.
     pub fn is_congested(&self) -> bool {
-        is_most(self.sender.builders.busy, self.sender.builders.others)
+        self.sender.builders.are_most_busy()
     }
 
     /// A block has come, so the builders' pools have changed.

@@ -24,6 +24,8 @@ pub(crate) struct Vouchings {
     pub signed: [Vouching; 2],
     /// How much longer its signed answers about ordinary payments last, since a large network renews them less often.
     pub slack: Duration,
+    /// The same for its answers on our own link, which its heartbeats renew.
+    pub direct_slack: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -150,10 +152,10 @@ impl Parcel {
     ) -> [BuilderSet; 2] {
         let [mut counting, mut sure] = [0; 2];
         for builder in positions(builders & self.answers.given) {
-            let (bit, Vouchings { direct, signed, slack }) =
+            let (bit, Vouchings { direct, signed, slack, direct_slack }) =
                 (bit_of(builder), &all[usize::from(builder)]);
             let (way, slack) = match self.answers.signed & bit {
-                0 => (direct, Duration::ZERO),
+                0 => (direct, *direct_slack),
                 _ => (&signed[usize::from(self.is_package)], *slack * u32::from(!self.is_urgent)),
             };
             if let Some(is_sure) = way.is_sure(self.answers.ticks[usize::from(builder)], slack, now)

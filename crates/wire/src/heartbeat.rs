@@ -93,6 +93,8 @@ pub struct BuilderStatus {
     pub listeners: u32,
     /// Whether payments wait for its processor.
     pub is_behind: bool,
+    /// Whether its network has lately been full, so that it wants nothing but rescues.
+    pub is_congested: bool,
 }
 
 /// A builder's signed word. It proves nothing until [`is_genuine`](Self::is_genuine) has passed, unless
@@ -150,7 +152,11 @@ impl Heartbeat {
         let report = read_report(reader)?;
         let builder_peers = BuilderSet::from_le_bytes(reader.array()?);
         let snapshot = reader.flag()?.then(|| reader.array()).transpose()?;
-        let (listeners, is_behind) = (reader.u32()?, reader.flag()?);
+        let (listeners, strains) = (reader.u32()?, reader.u8()?);
+        if strains > 3 {
+            return Err(WireError::Invalid("builder's strains"));
+        }
+        let (is_behind, is_congested) = (strains & 1 != 0, strains & 2 != 0);
         let status = BuilderStatus {
             is_ready,
             tip,
@@ -160,6 +166,7 @@ impl Heartbeat {
             snapshot,
             listeners,
             is_behind,
+            is_congested,
         };
         let later_fields = match state & HAS_LATER_FIELDS {
             0 => Vec::new(),
@@ -184,7 +191,8 @@ impl Heartbeat {
         writer.bytes(tip.hash.as_ref()).u32(tip.height);
         write_report(writer, report).bytes(&builder_peers.to_le_bytes()).flag(snapshot.is_some());
         writer.bytes(snapshot.as_slice().as_flattened());
-        writer.u32(self.status.listeners).flag(self.status.is_behind);
+        let strains = u8::from(self.status.is_behind) | u8::from(self.status.is_congested) << 1;
+        writer.u32(self.status.listeners).u8(strains);
         if later != 0 {
             writer.list(&self.later_fields, |writer, byte| writer.u8(*byte));
         }

@@ -45,6 +45,8 @@ pub struct Courier {
     in_use: BuilderSet,
     /// Those whose heartbeats come late. A new link would be no quicker.
     pub(crate) busy: BuilderSet,
+    /// Whether builders have thousands of couriers. A lane is then dialled only once the main link is in a rescue's way.
+    pub(crate) is_crowded: bool,
     /// One for each builder, from the first time that links are needed.
     routes: Vec<Route>,
     /// The routes whose links are kept for good, so that no dial shows when a payment was made.
@@ -107,6 +109,7 @@ impl Courier {
             builders,
             in_use: 0,
             busy: 0,
+            is_crowded: false,
             routes: Vec::new(),
             test_at: Moment::NEVER,
             gathering: Gathering::new(now),
@@ -404,10 +407,10 @@ impl Courier {
                 findings.push((id, Finding::Lost));
             }
             CourierMessage::Hint(id) => findings.push((id, Finding::Hint)),
-            CourierMessage::SlowDown(span) => route.window.slow_down(span, now),
+            CourierMessage::SlowDown(span) => route.slow_down(span, now),
             CourierMessage::Paused(span) => {
                 route.paused_until = now + span;
-                route.window.slow_down(span, now);
+                route.slow_down(span, now);
             }
             CourierMessage::Offer(..) | CourierMessage::Batch(_) | CourierMessage::Check(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
@@ -464,7 +467,9 @@ impl Courier {
             [route.main.may_replace, route.lane.may_replace] = [may_replace; 2];
             route.main.dialer.act(need, now, outbox);
             let is_greeted = route.lapses.is_some() || route.main.is_up() && route.lane.is_up();
-            let has_room = self.busy & route.bit == 0 || route.lane.is_up();
+            let is_worth_a_dial =
+                self.busy & route.bit == 0 && (!self.is_crowded || route.is_hampered);
+            let has_room = is_worth_a_dial || route.lane.is_up();
             let expects_rescues = self.wants_lanes && self.is_active && is_greeted && has_room;
             let lane_need = if expects_rescues { Need::Standing } else { Need::None };
             route.lane.dialer.act(lane_need, now, outbox);

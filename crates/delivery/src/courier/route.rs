@@ -58,6 +58,8 @@ pub(super) struct Route {
     pub window: Window,
     /// Until when the builder has said that it will not read the main link.
     pub paused_until: Moment,
+    /// Whether the main link has ever been read slowly, or had many first offers on it.
+    pub is_hampered: bool,
     /// Whether the last repeat with a good prospect was in vain. If not, those go on when the builder has us slow down.
     has_wasted_hint: bool,
     /// How many first offers it has taken since when.
@@ -81,6 +83,7 @@ impl Route {
             is_checks_turn: false,
             window: Window::default(),
             paused_until: now,
+            is_hampered: false,
             has_wasted_hint: false,
             taken: (0, now),
             brisk_until: now,
@@ -121,6 +124,11 @@ impl Route {
         } else {
             self.offer_again(id, Prospect::Good)
         }
+    }
+
+    pub fn slow_down(&mut self, span: Duration, now: Moment) {
+        self.is_hampered = true;
+        self.window.slow_down(span, now);
     }
 
     /// Has the main link owe an answer, so that it is replaced if it has died in silence.
@@ -240,6 +248,8 @@ impl Route {
         if self.main.unanswered() == 0 {
             self.window.end_run();
         }
+        self.is_hampered |=
+            self.window.reads_every.is_some() || self.main.unanswered() > 4 * FIRST_WINDOW;
         if self.window.is_too_deep(self.main.new_parcels) {
             self.main.blocked_at = Some(now);
         }

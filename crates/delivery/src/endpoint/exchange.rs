@@ -94,6 +94,10 @@ impl Exchange {
         let origin = origin_of(link, &request);
         let watch = |key| Watch::Carried { asker, key, is_urgent };
         let found = |is_held| if is_held { Finding::Holding } else { Finding::Lacking };
+        let is_new = matches!(&request.body, Body::Parcel(_, txs) if !is_pooled(txs, cx.pool));
+        if self.mesh.is_congested && !is_new && !request.is_first_copy() && ferro_wire::on('q') {
+            return self.dropped += 1;
+        }
         self.signer.subscribe((link, &request), false, &mut judge.watches, cx.now);
         if let Body::Questions(questions) = &mut request.body {
             // To say that those are lacking would have them sent again, behind the same backlog.
@@ -101,7 +105,7 @@ impl Exchange {
             *questions = questions.iter().filter(is_open).cloned().collect();
         }
         match request.body.clone() {
-            Body::Parcel(id, txs) if !is_pooled(&txs, cx.pool) => {
+            Body::Parcel(id, txs) if is_new => {
                 let offer = Offer::new(
                     origin,
                     watch(Key::of(id, &txs)),

@@ -5,7 +5,7 @@ use ferro_wire::courier::BuilderSet;
 use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{LinkId, Moment};
 
-use crate::builders::{Builders, positions};
+use crate::builders::{Builders, FEW, positions};
 use crate::neighbours::Neighbours;
 
 pub(crate) struct Mesh {
@@ -18,11 +18,21 @@ pub(crate) struct Mesh {
     spared: BuilderSet,
     swamped: BuilderSet,
     pub is_strained: bool,
+    /// Whether our own network is full, among many. Receipts would then come too late to save a retry.
+    pub is_congested: bool,
 }
 
 impl Mesh {
     pub fn new(own: BuilderSet) -> Self {
-        Self { own, peers: [0; _], ready: 0, spared: 0, swamped: 0, is_strained: false }
+        Self {
+            own,
+            peers: [0; _],
+            ready: 0,
+            spared: 0,
+            swamped: 0,
+            is_strained: false,
+            is_congested: false,
+        }
     }
 
     pub fn handle_beat(
@@ -34,6 +44,8 @@ impl Mesh {
     ) {
         (self.spared, self.swamped) = (all.spared(), all.swamped);
         self.is_strained = all.is_strain_wide(now);
+        self.is_congested =
+            all.are_most_busy() && all.others.count_ones() > FEW && ferro_wire::on('p');
         let bit = ferro_relay::heartbeats::bit_of(builder) & !self.own;
         self.peers[usize::from(builder)] = if status.is_ready { status.builder_peers } else { 0 };
         self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };
@@ -41,7 +53,11 @@ impl Mesh {
 
     /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace.
     pub fn wanted_by(&self, request: &Request) -> BuilderSet {
-        let spared = if request.is_urgent { 0 } else { self.spared };
+        let spared = match request.is_urgent {
+            true => 0,
+            false if self.is_congested => BuilderSet::MAX,
+            false => self.spared,
+        };
         request.wanted
             & !spared
             & if request.is_first_copy() { BuilderSet::MAX } else { !self.swamped }

@@ -18,6 +18,10 @@ use super::watches::{Asker, Watches};
 /// The least time between signatures for what is urgent, and for all else. A busy node checks every signature
 /// of every builder.
 const GAPS: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(20)];
+/// Each doubling of a tree adds 16 bytes to every statement, which crosses a builder's network three times. So a batch
+/// is signed in lots of this size, unless that would take more signatures than this.
+const LEAST_SIGNED: usize = 16;
+const MOST_SIGNATURES: usize = 128;
 /// So many of the longest refusals fit a message.
 const MAX_REFUSALS: usize = 96;
 /// Askers cost nothing to make up. Beyond this many, which take about 20 MiB, only those that add to the pool are kept.
@@ -136,16 +140,25 @@ impl Signer {
             let blank = Statement::new(self.key.index(), first_stamp, asker, Vec::new());
             self.draw_up(&Statement { is_urgent, ..blank }, findings, watches, &mut statements);
         }
-        if statements.is_empty() {
-            return;
-        }
-        let tree = Tree::new(statements.iter().map(|(_, statement)| statement.leaf()).collect());
-        let signature = self.key.sign_bytes(&Statement::signed_bytes(tree.root()));
-        self.signatures += 1;
-        for (leaf, (to, statement)) in statements.into_iter().enumerate() {
-            self.last_stamp = self.last_stamp.max(statement.stamp);
-            let signed = Statement { siblings: tree.path(leaf).collect(), signature, ..statement };
-            outbox.send(to.link, CarryMessage::Reply(to.path, Arc::new(signed)));
+        statements.sort_by_key(|(to, _)| to.link);
+        let per_signature = if ferro_wire::on('s') {
+            statements.len().div_ceil(MOST_SIGNATURES).max(LEAST_SIGNED).next_power_of_two()
+        } else {
+            usize::MAX
+        };
+        let mut statements = statements.into_iter();
+        while let lot = Vec::from_iter(statements.by_ref().take(per_signature))
+            && !lot.is_empty()
+        {
+            let tree = Tree::new(lot.iter().map(|(_, statement)| statement.leaf()).collect());
+            let signature = self.key.sign_bytes(&Statement::signed_bytes(tree.root()));
+            self.signatures += 1;
+            for (leaf, (to, statement)) in lot.into_iter().enumerate() {
+                self.last_stamp = self.last_stamp.max(statement.stamp);
+                let siblings = tree.path(leaf).collect();
+                let signed = Statement { siblings, signature, ..statement };
+                outbox.send(to.link, CarryMessage::Reply(to.path, Arc::new(signed)));
+            }
         }
     }
 

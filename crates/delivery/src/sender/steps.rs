@@ -64,6 +64,7 @@ struct Round {
     builders: BuilderSet,
     is_regular: bool,
     is_whole: bool,
+    checks_links: bool,
     last: Option<ParcelId>,
     /// The builders that are yet to be asked: directly, and through carriers about a payment and about a package.
     unasked: [BuilderSet; 3],
@@ -78,7 +79,7 @@ impl Round {
         let [direct, carried @ ..] = &mut self.unasked;
         let carried = &mut carried[usize::from(parcel.is_package)];
         let signed = sure & parcel.answers.signed;
-        let unsigned = if self.is_whole { sure & !signed } else { 0 };
+        let unsigned = if self.checks_links { sure & !signed } else { 0 };
         let first = *direct & unsigned | *carried & signed;
         (*direct, *carried) = (*direct & !unsigned, *carried & !signed);
         if is_in_turn { signed | unsigned } else { first }
@@ -337,6 +338,7 @@ impl Sender {
         }
         (builders != 0).then_some(Round {
             is_whole,
+            checks_links: slack.is_zero(),
             builders,
             is_regular,
             last: None,

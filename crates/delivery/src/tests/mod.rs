@@ -212,6 +212,7 @@ impl Network {
             snapshot: None,
             listeners: 0,
             is_behind: false,
+            is_congested: false,
         };
         let word = ReceivedBeat {
             status,

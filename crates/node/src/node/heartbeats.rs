@@ -7,9 +7,9 @@ use ferro_relay::{Direction, Peer};
 use ferro_saved::Saved;
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::Readiness;
-use ferro_wire::courier::BuildersTip;
-use ferro_wire::heartbeat::{Heartbeat, HeartbeatMessage, Proof};
-use ferro_wire::{LinkId, Moment, NodeId, Purpose};
+use ferro_wire::courier::{BuildersTip, CourierMessage};
+use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Proof};
+use ferro_wire::{LinkId, Message, Moment, NodeId, Purpose};
 
 use crate::Node;
 use crate::builders::agreed_height;
@@ -79,11 +79,22 @@ impl Node {
 
     pub(super) fn handle_heartbeat_timeout(&mut self) {
         if let Some(beacon) = &mut self.beacon {
-            beacon.is_congested = self.delivery.is_congested();
+            beacon.set_late(self.delivery.is_congested(), self.clock.now);
             beacon.is_behind = self.intake.is_behind();
             for link in beacon.advance(&self.pool, &mut self.outbox, self.clock.now) {
                 self.delivery.vouch(link, &mut self.outbox);
             }
+        }
+    }
+
+    /// A builder's answer to a courier or a carrier may take a heartbeat along.
+    pub(super) fn send_heartbeat_with(&mut self, link: LinkId, message: &Message) {
+        use CourierMessage::{Checked, Receipt};
+        if let (Some(beacon), Message::Carry(_) | Message::Courier(Receipt(..) | Checked(_))) =
+            (&mut self.beacon, message)
+            && beacon.ride_along(link, &self.pool, &mut self.outbox, self.clock.now)
+        {
+            self.delivery.vouch(link, &mut self.outbox);
         }
     }
 
@@ -106,7 +117,8 @@ impl Node {
         if self.saved.awaited_round().is_some() {
             self.saved.handle_answered(self.listener.answered_round(now));
         }
-        if before != Some(status) {
+        let priced = |it: BuilderStatus| (it.is_ready, it.tip, it.report, it.refilled);
+        if before.map(priced) != Some(priced(status)) {
             self.follow_reports();
         }
         if before.is_none_or(|old| (old.tip, old.is_ready) != (status.tip, status.is_ready)) {

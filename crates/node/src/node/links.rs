@@ -106,6 +106,9 @@ impl Node {
             LinkAction::Pause { link, until } => self.peers.handle_pause(link, until),
             LinkAction::Credit { link, .. } => self.peers.handle_credit(link),
             LinkAction::Close { link, reason } => self.handle_link_down(link, Some(reason)),
+            LinkAction::Send { link, ref message } if self.beacon.is_some() => {
+                self.send_heartbeat_with(link, message)
+            }
             LinkAction::Send { .. } | LinkAction::Drain { .. } => {}
         }
         self.outputs.push_back(Output::Link(action));

@@ -28,6 +28,7 @@ const ROUND_TICKS: usize = 10;
 const LEAST_TURNS: usize = 2;
 /// Unused turns are saved for this many rounds, so sparse traffic does not wait at all.
 const SAVED_ROUNDS: usize = 4;
+const FELLOWS_TOLD: (usize, u64) = (24, 4);
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
 /// How much longer a source waits for its feed to bring a payment that most builders hold. Offers are so rare beside
@@ -78,6 +79,7 @@ struct Link {
     told: usize,
     told_floor_sat_per_kvb: u64,
     invited_bytes: u64,
+    passes: u64,
 }
 
 impl Announcer {
@@ -103,7 +105,10 @@ impl Announcer {
     }
 
     pub(super) fn add_peer(&mut self, link: LinkId, common: &Common, cx: &mut Context<'_>) {
-        self.links.insert(link, Link { told: self.listed, ..Link::default() });
+        self.links.insert(
+            link,
+            Link { told: self.listed, passes: link.0 % FELLOWS_TOLD.1, ..Link::default() },
+        );
         self.tell_floors(common, cx);
     }
 
@@ -212,9 +217,22 @@ impl Announcer {
         self.list(&mut common.inventory, cx.pool, cx.clock.now);
         let share = self.links.len().div_ceil(ROUND_TICKS).max(LEAST_TURNS);
         self.turns = (self.turns + share).min(SAVED_ROUNDS * self.links.len());
+        let fellows = || common.neighbours.values().filter(|it| it.peer.is_builder).count();
+        let is_thinned = self.is_builder
+            && !is_hurried
+            && self.turns <= share
+            && fellows() >= FELLOWS_TOLD.0
+            && ferro_wire::on('g');
         let next = (Excluded(self.last_told), Unbounded);
         for range in [next, (Unbounded, Included(self.last_told))] {
             for (id, link) in self.links.range_mut(range) {
+                if is_thinned && self.turns > 0 && common.neighbours[id].peer.is_builder {
+                    link.passes = (link.passes + 1) % FELLOWS_TOLD.1;
+                    if link.passes != 0 {
+                        link.told = self.listed;
+                        continue;
+                    }
+                }
                 if (is_hurried || self.turns > 0) && link.tell(*id, self.listed, common, cx) {
                     (self.turns, self.last_told) = (self.turns.saturating_sub(1), *id);
                 }

@@ -1,7 +1,6 @@
 //! A builder signs its heartbeats: for those who ask, and then unasked on the same links.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +10,8 @@ use ferro_wire::courier::{BuilderSet, BuildersTip, Report};
 use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof, Refilled};
 use ferro_wire::{LinkId, Moment};
 
-use super::PERIOD;
 use super::tree::Tree;
+use super::{PERIOD, WAIT_PER_LISTENER};
 use crate::Outbox;
 use crate::budget::Budget;
 
@@ -25,8 +24,16 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// Unasked heartbeats in each interval. So however many couriers listen, and however an attacker moves the
 /// price, they cost a builder at most 2,000 small messages a second.
 const BEATS_PER_LOOK: usize = 200;
-/// Listeners ask for a heartbeat if a round of them takes much longer than this.
-const LOOKS_PER_ROUND: usize = 75;
+/// Only a change needs that pace. Otherwise thousands of listeners are gone through in this time.
+const LONGEST_PERIOD: Duration = Duration::from_millis(7_500);
+/// A full network adds this much.
+const MAKING_ROOM: Duration = Duration::from_secs(2);
+/// Among more than so many, builders hear each other this often. One that lacks two fifths of the packets that it
+/// needs fills a queue of two seconds in three, so it and the others must know sooner.
+const FELLOWS: (usize, Duration) = (8, Duration::from_millis(500));
+/// A stall makes all the others late too, but only until each has been heard again. So a builder says that it is
+/// congested only after the first of these. It goes on for the second, in which all its listeners hear that.
+const CONGESTION: [Duration; 2] = [Duration::from_millis(600), Duration::from_secs(12)];
 
 /// Tells each listener of a builder's status: at once, when it changes, and every few seconds.
 #[derive(Debug)]
@@ -34,28 +41,42 @@ pub struct Beacon {
     key: BuilderKey,
     /// The stamp of [`Moment::START`].
     epoch: u64,
-    /// Every link that has asked, with its nonce while that has no answer. The caps on links bound it.
-    listeners: BTreeMap<LinkId, Option<Nonce>>,
-    /// Those that have none, oldest first.
+    /// Every link that has asked. The caps on links bound it.
+    listeners: BTreeMap<LinkId, Listener>,
+    /// Those that wait for an answer, oldest first.
     unanswered: VecDeque<LinkId>,
+    /// The others, by the number of their last heartbeat, with when that was.
+    by_age: BTreeMap<u64, (LinkId, Moment)>,
+    /// How many have been sent, and how many of those before the last change.
+    sent: u64,
+    outdated: u64,
+    /// The last one that rode along, and when it was signed. A look ends it.
+    rider: Option<(Arc<Heartbeat>, Moment)>,
     signatures: Budget,
-    /// Present while the listeners are being gone through: those that have yet to be reached.
-    rest: Option<Bound<LinkId>>,
-    /// The status with which that last began, and when.
-    told: Option<(BuilderStatus, Moment)>,
+    /// The prices at that change, and at the last look. They are unknown after any other change.
+    reports: Option<[Report; 2]>,
     /// The pool's count of changes at the last look.
     seen_changes: u64,
     next_look_at: Moment,
     is_ready: bool,
     /// Whether the next heartbeats say that payments wait for its processor.
     pub is_behind: bool,
-    /// Whether its network is full. Then regular heartbeats go out half as often, to make room for rescues.
-    pub is_congested: bool,
+    /// Since when most other builders have been heard late, and until when heartbeats say so.
+    late_since: Option<Moment>,
+    congested_until: Moment,
+    next_fellows_at: Moment,
     refilled: Refilled,
     tip: BuildersTip,
     snapshot: Option<[u8; 32]>,
     /// The gossip links to other builders.
     builder_peers: BTreeMap<LinkId, BuilderSet>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Listener {
+    Asking(Nonce),
+    /// With its place in `by_age`.
+    Told(u64),
 }
 
 impl Beacon {
@@ -67,13 +88,18 @@ impl Beacon {
             listeners: BTreeMap::new(),
             unanswered: VecDeque::new(),
             signatures: Budget::new(SIGNATURES.0, SIGNATURES.1, now),
-            rest: None,
-            told: None,
+            by_age: BTreeMap::new(),
+            sent: 0,
+            outdated: 0,
+            rider: None,
+            reports: None,
             seen_changes: 0,
             next_look_at: now,
             is_ready: false,
             is_behind: false,
-            is_congested: false,
+            late_since: None,
+            congested_until: now,
+            next_fellows_at: now,
             refilled: Refilled::Partly,
             tip,
             snapshot: None,
@@ -84,14 +110,14 @@ impl Beacon {
     /// Takes what the builder is to say from now on.
     pub fn set_tip(&mut self, tip: BuildersTip, is_ready: bool) {
         if (tip, is_ready) != (self.tip, self.is_ready) {
-            (self.tip, self.is_ready, self.told) = (tip, is_ready, None);
+            (self.tip, self.is_ready, self.reports) = (tip, is_ready, None);
         }
     }
 
     /// The same for its pool.
     pub fn set_refilled(&mut self, refilled: Refilled) {
         if refilled != self.refilled {
-            (self.refilled, self.told) = (refilled, None);
+            (self.refilled, self.reports) = (refilled, None);
         }
     }
 
@@ -103,30 +129,45 @@ impl Beacon {
         now: Moment,
     ) -> Option<Arc<Heartbeat>> {
         (digest != self.snapshot).then(|| {
-            (self.snapshot, self.told) = (digest, None);
+            (self.snapshot, self.reports) = (digest, None);
             self.sign(pool, Nonce::default(), now)
         })
     }
 
+    /// Takes whether most other builders are heard late, which shows that this one's network is full.
+    pub fn set_late(&mut self, is_late: bool, now: Moment) {
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        if self.late_since.is_some_and(|since| now - since >= CONGESTION[0])
+            && self.has_many_fellows()
+            && ferro_wire::on('c')
+        {
+            self.congested_until = now + CONGESTION[1];
+        }
+    }
+
     /// A peer has asked for this builder's heartbeat.
     pub fn handle_ask(&mut self, link: LinkId, nonce: Nonce) {
-        match self.listeners.insert(link, Some(nonce)) {
-            Some(Some(_)) => {}
-            _ => self.unanswered.push_back(link),
+        match self.listeners.insert(link, Listener::Asking(nonce)) {
+            Some(Listener::Asking(_)) => return,
+            Some(Listener::Told(number)) => _ = self.by_age.remove(&number),
+            None => {}
         }
+        self.unanswered.push_back(link);
     }
 
     /// A gossip link to another builder is up.
     pub fn handle_builder_up(&mut self, link: LinkId, bit: BuilderSet) {
         self.builder_peers.insert(link, bit);
-        self.told = None;
+        self.reports = None;
     }
 
     /// A link is gone, whether or not it was a listener's or another builder's.
     pub fn handle_peer_down(&mut self, link: LinkId) {
-        self.listeners.remove(&link);
+        if let Some(Listener::Told(number)) = self.listeners.remove(&link) {
+            self.by_age.remove(&number);
+        }
         if self.builder_peers.remove(&link).is_some() {
-            self.told = None;
+            self.reports = None;
         }
     }
 
@@ -134,90 +175,152 @@ impl Beacon {
     pub fn poll_timeout(&self, pool: &Pool) -> Moment {
         let answers_at =
             if self.unanswered.is_empty() { Moment::NEVER } else { self.signatures.solvent_at() };
-        answers_at.min(self.beats_at(pool))
+        answers_at.min(self.beats_at(pool)).min(self.fellows_at())
     }
 
-    /// Sends the heartbeats that are due. Returns the links that have had one unasked.
+    /// Sends the heartbeats that are due, and returns the links that have had one.
     pub fn advance(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) -> Vec<LinkId> {
-        let beaten =
-            if self.beats_at(pool) <= now { self.beat(pool, outbox, now) } else { Vec::new() };
+        let mut links = Vec::new();
+        if self.beats_at(pool) <= now {
+            links = self.look(pool, now);
+        }
+        if self.fellows_at() <= now {
+            self.next_fellows_at = now + FELLOWS.1;
+            let is_owed = |link: &&LinkId| {
+                matches!(self.listeners.get(link), Some(Listener::Told(_))) && !links.contains(link)
+            };
+            links.extend(Vec::from_iter(self.builder_peers.keys().filter(is_owed)));
+        }
+        if !links.is_empty() {
+            let beat = HeartbeatMessage::Beat(self.sign(pool, Nonce::default(), now));
+            links.iter().for_each(|link| outbox.send(*link, beat.clone()));
+        }
         if !self.unanswered.is_empty() && self.signatures.solvent_at() <= now {
             self.signatures.spend(1, now);
-            self.answer(pool, outbox, now);
+            links.extend(self.answer(pool, outbox, now));
         }
-        beaten
+        links.iter().for_each(|link| self.note_told(*link, now));
+        links
     }
 
-    fn period(&self) -> Duration {
-        PERIOD * (1 + u32::from(self.is_congested))
+    /// Something else is leaving by this link. Among thousands of listeners a heartbeat goes in the same packet, which
+    /// saves its own later. Returns whether one has.
+    pub fn ride_along(
+        &mut self,
+        link: LinkId,
+        pool: &Pool,
+        outbox: &mut Outbox,
+        now: Moment,
+    ) -> bool {
+        let Some(Listener::Told(number)) = self.listeners.get(&link) else { return false };
+        let is_crowded = WAIT_PER_LISTENER * self.listeners.len() as u32 > PERIOD;
+        if !is_crowded
+            || self.reports.is_none()
+            || now - self.by_age[number].1 < PERIOD / 3
+            || !ferro_wire::on('r')
+        {
+            return false;
+        }
+        let recent = self.rider.take().filter(|(_, at)| now - *at < LOOK_INTERVAL / 2);
+        let (heartbeat, at) =
+            recent.unwrap_or_else(|| (self.sign(pool, Nonce::default(), now), now));
+        outbox.send(link, HeartbeatMessage::Beat(heartbeat.clone()));
+        self.rider = Some((heartbeat, at));
+        self.note_told(link, now);
+        true
+    }
+
+    fn note_told(&mut self, link: LinkId, now: Moment) {
+        if let Some(Listener::Told(old)) = self.listeners.insert(link, Listener::Told(self.sent)) {
+            self.by_age.remove(&old);
+        }
+        self.by_age.insert(self.sent, (link, now));
+        self.sent += 1;
+    }
+
+    fn has_many_fellows(&self) -> bool {
+        self.builder_peers.len() > FELLOWS.0
+    }
+
+    fn fellows_at(&self) -> Moment {
+        if self.has_many_fellows() && ferro_wire::on('f') {
+            self.next_fellows_at
+        } else {
+            Moment::NEVER
+        }
+    }
+
+    /// Whether its network is full, or has lately been.
+    fn is_short_of_room(&self, now: Moment) -> bool {
+        self.late_since.is_some() || now < self.congested_until
+    }
+
+    /// Heartbeats are further apart among thousands of listeners, and to make room for rescues.
+    fn period(&self, now: Moment) -> Duration {
+        (WAIT_PER_LISTENER * self.listeners.len() as u32).clamp(PERIOD, LONGEST_PERIOD)
+            + MAKING_ROOM * u32::from(self.is_short_of_room(now))
     }
 
     fn beats_at(&self, pool: &Pool) -> Moment {
-        let is_still = self.rest.is_none() && self.seen_changes == pool.totals().stats.changes;
-        match self.told {
+        let is_still = self.reports.is_some() && self.seen_changes == pool.totals().stats.changes;
+        match self.by_age.first_key_value() {
             _ if self.listeners.is_empty() => Moment::NEVER,
-            Some((_, at)) if is_still => self.next_look_at.max(at + self.period()),
+            None if is_still => Moment::NEVER,
+            Some((&number, &(_, at))) if is_still && number >= self.outdated => {
+                self.next_look_at.max(at + self.period(self.next_look_at))
+            }
             _ => self.next_look_at,
         }
     }
 
-    fn beat(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) -> Vec<LinkId> {
-        self.next_look_at = now + LOOK_INTERVAL;
-        if self.rest.is_none() {
-            self.seen_changes = pool.totals().stats.changes;
-            let status = self.status(Report::of(pool));
-            // A small change of price waits for the next period.
-            let can_wait = |(told, at): (BuilderStatus, Moment)| {
-                let is_near = told.report == status.report || status.report.is_near(told.report);
-                is_near && now - at < self.period()
-            };
-            if self.told.is_some_and(can_wait) {
-                return Vec::new();
-            }
-            self.told = Some((status, now));
-        }
-        let heartbeat = self.sign(pool, Nonce::default(), now);
-        let least =
-            (self.listeners.len() / LOOKS_PER_ROUND).clamp(BEATS_PER_LOOK / 2, BEATS_PER_LOOK);
-        let count = if self.is_congested { least } else { BEATS_PER_LOOK };
-        let start = self.rest.take().unwrap_or(Bound::Unbounded);
-        let mut links = self.listeners.range((start, Bound::Unbounded));
-        let unasked = links.by_ref().take(count).filter(|(_, nonce)| nonce.is_none());
-        let beaten = Vec::from_iter(unasked.map(|(link, _)| *link));
-        beaten
-            .iter()
-            .for_each(|link| outbox.send(*link, HeartbeatMessage::Beat(heartbeat.clone())));
-        self.rest = links.next().map(|(link, _)| Bound::Included(*link));
-        beaten
+    /// Looks for a change, and returns the listeners whose turn it is.
+    fn look(&mut self, pool: &Pool, now: Moment) -> Vec<LinkId> {
+        (self.next_look_at, self.seen_changes) = (now + LOOK_INTERVAL, pool.totals().stats.changes);
+        self.rider = None;
+        // A small change of price waits for each listener's next heartbeat.
+        let report = Report::of(pool);
+        let told =
+            self.reports.map(|[told, _]| told).filter(|it| *it == report || report.is_near(*it));
+        self.outdated = if told.is_some() { self.outdated } else { self.sent };
+        self.reports = Some([told.unwrap_or(report), report]);
+        let looks = (LONGEST_PERIOD.as_millis() / LOOK_INTERVAL.as_millis()) as usize;
+        let regular =
+            self.listeners.len().div_ceil(looks).clamp(BEATS_PER_LOOK / 2, BEATS_PER_LOOK);
+        let most = if self.is_short_of_room(now) { regular } else { BEATS_PER_LOOK };
+        let due =
+            self.by_age.iter().take(most).enumerate().take_while(|(nth, (number, (_, at)))| {
+                **number < self.outdated || *nth < regular && now - *at >= self.period(now)
+            });
+        due.map(|(_, (_, (link, _)))| *link).collect()
     }
 
-    fn answer(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) {
+    fn answer(&mut self, pool: &Pool, outbox: &mut Outbox, now: Moment) -> Vec<LinkId> {
         let links = std::iter::from_fn(|| self.unanswered.pop_front());
-        let asks = links.filter_map(|link| Some((link, self.listeners.get_mut(&link)?.take()?)));
+        let asks = links.filter_map(|link| match self.listeners.get(&link)? {
+            Listener::Asking(nonce) => Some((link, *nonce)),
+            Listener::Told(_) => None,
+        });
         let (links, nonces): (Vec<_>, Vec<_>) = asks.take(ANSWERS_PER_SIGNATURE).unzip();
         if links.is_empty() {
-            return;
+            return links;
         }
         let tree = Tree::new(nonces.clone());
         let heartbeat = self.sign(pool, tree.root(), now);
-        for (leaf, (link, nonce)) in links.into_iter().zip(nonces).enumerate() {
+        for (leaf, (link, nonce)) in links.iter().zip(nonces).enumerate() {
             let proof = Proof { nonce, path: tree.path(leaf).collect() };
-            outbox.send(link, HeartbeatMessage::Answer(heartbeat.clone(), proof));
+            outbox.send(*link, HeartbeatMessage::Answer(heartbeat.clone(), proof));
         }
+        links
     }
 
-    /// Everybody is told the same prices, so that one comparison shows whether they are out of date.
+    /// Only prices that have been looked at are told, so that one comparison shows whether anybody's are out of date.
     fn sign(&self, pool: &Pool, root: Nonce, now: Moment) -> Arc<Heartbeat> {
-        let report = self.told.map_or_else(|| Report::of(pool), |(told, _)| told.report);
-        Arc::new(Heartbeat::new(
-            &self.key,
-            self.epoch + now.as_micros() / 1_000,
-            self.status(report),
-            root,
-        ))
+        let report = self.reports.map_or_else(|| Report::of(pool), |[_, seen]| seen);
+        let stamp = self.epoch + now.as_micros() / 1_000;
+        Arc::new(Heartbeat::new(&self.key, stamp, self.status(report, now), root))
     }
 
-    fn status(&self, report: Report) -> BuilderStatus {
+    fn status(&self, report: Report, now: Moment) -> BuilderStatus {
         let builder_peers = self.builder_peers.values().fold(0, |set, bit| set | bit);
         let Self { is_ready, tip, refilled, snapshot, is_behind, .. } = *self;
         let listeners = self.listeners.len() as u32;
@@ -230,6 +333,7 @@ impl Beacon {
             snapshot,
             listeners,
             is_behind,
+            is_congested: now < self.congested_until,
         }
     }
 }

@@ -128,6 +128,7 @@ mod tests {
                 snapshot,
                 listeners: 0,
                 is_behind: false,
+                is_congested: false,
             };
             history.add(ReceivedBeat { status, round: Round(0), at: Moment::START, stamp: 0 });
             history.prices()

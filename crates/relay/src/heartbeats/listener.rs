@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::history::{BeatHistory, ReceivedBeat};
 use super::rounds::{Asker, Round, Rounds};
-use super::{PERIOD, bit_of};
+use super::{PERIOD, WAIT_PER_LISTENER, bit_of};
 use crate::budget::Budget;
 use crate::{CloseReason, Direction, Outbox, Peer};
 
@@ -24,12 +24,10 @@ const OWN_QUESTIONS: (u64, u64) = (20, 50);
 const PEERS_QUESTIONS: (u64, u64) = (1, 8);
 /// A builder that is not heard for this long through the peer that brought its last heartbeat is asked for through all.
 const OVERDUE: Duration = Duration::from_secs(5);
-/// The same on a link to the builder, which takes 8 s to go round 16,000 couriers.
+/// The same on a link to the builder, which takes 8 s to go round its couriers. Both get its slack on top.
 const OVERDUE_ON_LINK: Duration = Duration::from_secs(9);
 /// Longer than any round trip.
 const SLOW_ANSWER: Duration = Duration::from_secs(1);
-/// A builder goes round its own listeners at this pace. Those that ask through peers wait as long, up to two periods.
-const WAIT_PER_LISTENER: Duration = Duration::from_micros(500);
 
 /// The rest of the node, as this part needs it.
 pub struct Context<'a> {
@@ -89,11 +87,16 @@ impl OwnLink {
     /// Takes a heartbeat, with the question that it answers. One that answers none is new only on a link that has
     /// flowed all along: after a pause or a silence it may have waited on the way for any time.
     /// Returns whether it is known to be new.
-    fn hear(&mut self, asked: Option<(Round, Moment)>, awake_from: Round, now: Moment) -> bool {
+    fn hear(
+        &mut self,
+        asked: Option<(Round, Moment)>,
+        (awake_from, slack): (Round, Duration),
+        now: Moment,
+    ) -> bool {
         if let Some((round, at)) = asked {
             (self.answered, self.heard_at) = (self.answered.max(round), self.heard_at.max(at));
         }
-        let flows = self.answered >= awake_from && now - self.heard_at < OVERDUE_ON_LINK;
+        let flows = self.answered >= awake_from && now - self.heard_at < OVERDUE_ON_LINK + slack;
         if flows && asked.is_none() {
             self.heard_at = now;
         }
@@ -106,6 +109,10 @@ impl Builder {
     fn slack(&self) -> Duration {
         let listeners = self.history.last().map_or(0, |beat| beat.status.listeners);
         (WAIT_PER_LISTENER * listeners).saturating_sub(PERIOD).min(PERIOD)
+    }
+
+    fn is_congested(&self) -> bool {
+        self.history.last().is_some_and(|beat| beat.status.is_congested) && ferro_wire::on('a')
     }
 
     fn is_linked_by(&self, link: LinkId) -> bool {
@@ -122,8 +129,8 @@ impl Builder {
 
     fn is_overdue(&self, now: Moment) -> bool {
         let heard_at = self.history.last().map_or(Moment::START, |beat| beat.at);
-        let on_link =
-            !self.links.is_empty() && now - heard_at.max(self.linked_at) < OVERDUE_ON_LINK;
+        let on_link = !self.links.is_empty()
+            && now - heard_at.max(self.linked_at) < OVERDUE_ON_LINK + self.slack();
         !on_link && (self.source.is_none() || now - heard_at >= OVERDUE + self.slack())
     }
 
@@ -263,11 +270,12 @@ impl Listener {
         };
         let question = proof.and_then(|proof| Some((self.rounds.find(proof.nonce)?, proof)));
         let asked = question.as_ref().map(|(question, _)| (question.round, question.asked_at));
+        let slack = builder.slack();
         let own_link = builder.links.iter_mut().find(|ours| ours.id == link);
         let is_direct = own_link.is_some();
         let newness = match own_link {
             Some(own_link) => {
-                if !own_link.hear(asked, self.awake_from, cx.now) {
+                if !own_link.hear(asked, (self.awake_from, slack), cx.now) {
                     self.wanted |= bit_of(heartbeat.builder);
                 }
                 Some((own_link.answered, own_link.heard_at))
@@ -349,7 +357,9 @@ impl Listener {
         let lost = own & self.those(|builder| builder.is_overdue(now));
         // A few builders that have become late are no sign of bad peers, and would get a question through each. So one
         // peer is asked, and none while there is a link.
-        let is_late = |builder: &Builder| builder.history.last().is_some_and(|it| it.is_fresh(now));
+        let is_late = |builder: &Builder| {
+            builder.is_congested() || builder.history.last().is_some_and(|it| it.is_fresh(now))
+        };
         let are_few = 2 * lost.count_ones() < self.others.count_ones();
         let late = if are_few { lost & self.those(is_late) } else { 0 };
         let mut asks = BTreeMap::from_iter(self.peers.keys().map(|link| (*link, lost & !late)));
@@ -377,13 +387,19 @@ impl Listener {
     }
 
     /// The part of the peers' questions that can be passed on. The rest waits until we have found a route for our
-    /// own sake, so no question floods the network or goes round in circles.
+    /// own sake, so no question floods the network or goes round in circles. A few congested builders are left in peace.
     fn within_reach_for_peers(&self, now: Moment) -> BuilderSet {
         let waiting = self.peers.iter().filter(|(_, asker)| asker.unsent != 0);
-        waiting.fold(0, |all, (asking, asker)| {
+        let reached = waiting.fold(0, |all, (asking, asker)| {
             all | asker.unsent
                 & self.those(|builder| builder.routes(now).any(|link| link != *asking))
-        })
+        });
+        let congested = if reached == 0 { 0 } else { self.those(Builder::is_congested) };
+        if 3 * congested.count_ones() < self.others.count_ones() {
+            reached & !congested
+        } else {
+            reached
+        }
     }
 
     /// The same as [`ask_all`](Self::ask_all), for some of them.

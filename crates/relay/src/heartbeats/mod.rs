@@ -31,6 +31,9 @@ pub use tree::Tree;
 
 /// How often a builder is heard, if nothing changes.
 const PERIOD: Duration = Duration::from_secs(3);
+/// A builder with thousands of listeners goes round them at this pace. Those that ask through peers wait as long, up to
+/// two periods.
+const WAIT_PER_LISTENER: Duration = Duration::from_micros(800);
 
 /// A heartbeat counts for this long. It leaves a second to say within 15 that no builder is heard.
 pub const FRESH_FOR: Duration = Duration::from_secs(14);

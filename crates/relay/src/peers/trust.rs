@@ -42,7 +42,9 @@ impl Peers {
     pub fn required_peers(&self) -> Vec<NodeId> {
         let (me, network) = (&self.me, &self.me.network);
         let mut required: Vec<_> = self.named().map(|contact| contact.id).collect();
-        if !required.is_empty() || !network.published.is_empty() {
+        if (!required.is_empty() || !network.published.is_empty())
+            && network.builders.contains(&me.id)
+        {
             required.extend(network.builders.iter().filter(|id| me.is_fellow_builder(**id)));
         }
         if required.is_empty() {

@@ -3,6 +3,7 @@
 use ferro_wire::Message;
 use ferro_wire::carry::{Body, CarryMessage};
 use ferro_wire::courier::CourierMessage;
+use ferro_wire::gossip::GossipMessage;
 use ferro_wire::heartbeat::HeartbeatMessage;
 
 pub(super) const PACKET_BYTES: u32 = 1_448;
@@ -10,8 +11,12 @@ pub(super) const PACKET_BYTES: u32 = 1_448;
 /// What a message is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Errand {
-    /// Also blocks, pings and addresses.
+    /// Also blocks.
     Gossip,
+    /// Greetings, pings and addresses.
+    Upkeep,
+    /// Gossip's offers.
+    Names,
     /// Heartbeats that nobody has asked for.
     Beats,
     /// Questions for heartbeats, and their answers.
@@ -34,9 +39,22 @@ pub enum Errand {
 
 impl Errand {
     /// In their order.
-    pub const ALL: [Self; 10] = {
+    pub const ALL: [Self; 12] = {
         use Errand::*;
-        [Gossip, Beats, Asks, Offers, Checks, Rescues, Payments, Questions, UrgentAnswers, Answers]
+        [
+            Gossip,
+            Upkeep,
+            Names,
+            Beats,
+            Asks,
+            Offers,
+            Checks,
+            Rescues,
+            Payments,
+            Questions,
+            UrgentAnswers,
+            Answers,
+        ]
     };
 
     fn of(message: &Message) -> Self {
@@ -52,6 +70,8 @@ impl Errand {
             },
             Message::Carry(CarryMessage::Reply(_, it)) if it.is_urgent => Self::UrgentAnswers,
             Message::Carry(_) => Self::Answers,
+            Message::Peer(_) => Self::Upkeep,
+            Message::Gossip(GossipMessage::Announce { .. }) => Self::Names,
             _ => Self::Gossip,
         }
     }

@@ -57,8 +57,8 @@ struct Timed {
     txid: Txid,
     since: Moment,
     lacking: Vec<usize>,
-    /// Whether the builders that are not slowed have had their time recorded.
-    has_reached_others: bool,
+    /// Whether its time has been recorded: to all builders, and to those that are not slowed.
+    is_recorded: [bool; 2],
 }
 
 impl Load {
@@ -164,7 +164,7 @@ impl Load {
             txid,
             since: if is_held_up { at.max(ends) } else { at },
             lacking: (0..builders).collect(),
-            has_reached_others: trouble != Trouble::SomeSlow,
+            is_recorded: [false, trouble != Trouble::SomeSlow],
         });
     }
 }
@@ -186,13 +186,18 @@ impl Timed {
         let (trouble, labels) = (stage.plan.trouble, LABELS[self.kind as usize]);
         let role = if self.kind == Kind::Payment { Role::Promised } else { Role::Rescue };
         if let Some(took_s) = took_s(builders - trouble.slowed(builders))
-            && !std::mem::replace(&mut self.has_reached_others, true)
+            && !std::mem::replace(&mut self.is_recorded[1], true)
         {
             stage.record_time(labels[1], role, took_s);
         }
         // A builder that lacks the packets cannot take everything, and rescues go first.
         let lacks_room = trouble.slowed(builders) > 0 || trouble == Trouble::Partition;
         let role = if self.kind == Kind::Payment && lacks_room { Role::Reported } else { role };
-        took_s(builders).inspect(|took_s| stage.record_time(labels[0], role, *took_s)).is_some()
+        if let Some(took_s) = took_s(builders)
+            && !std::mem::replace(&mut self.is_recorded[0], true)
+        {
+            stage.record_time(labels[0], role, took_s);
+        }
+        self.is_recorded == [true; 2]
     }
 }
