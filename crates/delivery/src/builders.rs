@@ -38,7 +38,7 @@ pub(crate) struct Builders {
     /// By the last heartbeats on our own links, which no peer can delay.
     pub busy: BuilderSet,
     pub swamped: BuilderSet,
-    /// Those that say that they are.
+    /// Those that say that their networks have lately been full.
     congested: BuilderSet,
     /// The median of their counts of listeners.
     listeners: u32,
@@ -156,7 +156,7 @@ impl Builders {
         }
     }
 
-    /// The busy builders, while they are few enough for the others to do their work. They get only first copies.
+    /// The busy and the congested builders, while they are few enough for the others to do their work. They get only first copies.
     pub fn spared(&self) -> BuilderSet {
         let are_few = |some: &BuilderSet| is_most(self.others & !some, self.others);
         [self.busy | self.congested, self.busy].into_iter().find(are_few).unwrap_or(0)

@@ -230,7 +230,7 @@ impl Delivery {
         }
     }
 
-    /// A heartbeat has just left by this link. If that is a courier's, its receipts are renewed in the same write.
+    /// A heartbeat is leaving by this link. If that is a courier's, its receipts are renewed in the same write.
     pub fn vouch(&mut self, link: LinkId, outbox: &mut Outbox) {
         self.endpoint.vouch(link, outbox);
     }

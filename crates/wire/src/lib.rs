@@ -33,10 +33,3 @@ pub const VERSION: u8 = 3;
 /// No message is longer. This holds the heaviest package, and bounds what one frame can make a
 /// node buffer.
 pub const MAX_MESSAGE_BYTES: usize = 512 * 1024;
-
-/// TRIAL
-pub fn on(rule: char) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("FERRO_OFF").unwrap_or_default());
-    !OFF.contains(rule)
-}

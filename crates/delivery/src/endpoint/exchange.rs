@@ -95,7 +95,8 @@ impl Exchange {
         let watch = |key| Watch::Carried { asker, key, is_urgent };
         let found = |is_held| if is_held { Finding::Holding } else { Finding::Lacking };
         let is_new = matches!(&request.body, Body::Parcel(_, txs) if !is_pooled(txs, cx.pool));
-        if self.mesh.is_congested && !is_new && !request.is_first_copy() && ferro_wire::on('q') {
+        // No answer to a retry or a question would be in time.
+        if self.mesh.is_congested && !is_new && !request.is_first_copy() {
             return self.dropped += 1;
         }
         self.signer.subscribe((link, &request), false, &mut judge.watches, cx.now);

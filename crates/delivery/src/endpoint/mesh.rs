@@ -44,8 +44,7 @@ impl Mesh {
     ) {
         (self.spared, self.swamped) = (all.spared(), all.swamped);
         self.is_strained = all.is_strain_wide(now);
-        self.is_congested =
-            all.are_most_busy() && all.others.count_ones() > FEW && ferro_wire::on('p');
+        self.is_congested = all.are_most_busy() && all.others.count_ones() > FEW;
         let bit = ferro_relay::heartbeats::bit_of(builder) & !self.own;
         self.peers[usize::from(builder)] = if status.is_ready { status.builder_peers } else { 0 };
         self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };

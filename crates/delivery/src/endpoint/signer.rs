@@ -141,11 +141,8 @@ impl Signer {
             self.draw_up(&Statement { is_urgent, ..blank }, findings, watches, &mut statements);
         }
         statements.sort_by_key(|(to, _)| to.link);
-        let per_signature = if ferro_wire::on('s') {
-            statements.len().div_ceil(MOST_SIGNATURES).max(LEAST_SIGNED).next_power_of_two()
-        } else {
-            usize::MAX
-        };
+        let per_signature =
+            statements.len().div_ceil(MOST_SIGNATURES).max(LEAST_SIGNED).next_power_of_two();
         let mut statements = statements.into_iter();
         while let lot = Vec::from_iter(statements.by_ref().take(per_signature))
             && !lot.is_empty()

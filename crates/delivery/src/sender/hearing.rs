@@ -120,7 +120,7 @@ impl Sender {
         self.courier.busy = self.builders.busy;
         self.vouchings[usize::from(builder)].slack = 2 * self.builders.slack();
         self.vouchings[usize::from(builder)].direct_slack = self.builders.beats_slack();
-        self.courier.is_crowded = self.builders.are_crowded() && ferro_wire::on('l');
+        self.courier.is_crowded = self.builders.are_crowded();
         self.courier
             .handle_builder_peers(bit, beat.status.is_ready.then_some(beat.status.builder_peers));
         self.courier.note_heartbeat(now);

@@ -64,6 +64,7 @@ struct Round {
     builders: BuilderSet,
     is_regular: bool,
     is_whole: bool,
+    /// Whether builders are also asked to vouch on the courier's links, where their heartbeats do so anyway.
     checks_links: bool,
     last: Option<ParcelId>,
     /// The builders that are yet to be asked: directly, and through carriers about a payment and about a package.

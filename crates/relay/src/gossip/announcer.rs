@@ -28,6 +28,8 @@ const ROUND_TICKS: usize = 10;
 const LEAST_TURNS: usize = 2;
 /// Unused turns are saved for this many rounds, so sparse traffic does not wait at all.
 const SAVED_ROUNDS: usize = 4;
+/// Among so many builders, in heavy traffic, each is told one in so many turns' worth by each other. It has nearly all
+/// of that from delivery, and still hears of the rest from ten of them.
 const FELLOWS_TOLD: (usize, u64) = (24, 4);
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
@@ -79,6 +81,7 @@ struct Link {
     told: usize,
     told_floor_sat_per_kvb: u64,
     invited_bytes: u64,
+    /// A builder's turns since the last that it was given.
     passes: u64,
 }
 
@@ -218,11 +221,8 @@ impl Announcer {
         let share = self.links.len().div_ceil(ROUND_TICKS).max(LEAST_TURNS);
         self.turns = (self.turns + share).min(SAVED_ROUNDS * self.links.len());
         let fellows = || common.neighbours.values().filter(|it| it.peer.is_builder).count();
-        let is_thinned = self.is_builder
-            && !is_hurried
-            && self.turns <= share
-            && fellows() >= FELLOWS_TOLD.0
-            && ferro_wire::on('g');
+        let is_thinned =
+            self.is_builder && !is_hurried && self.turns <= share && fellows() >= FELLOWS_TOLD.0;
         let next = (Excluded(self.last_told), Unbounded);
         for range in [next, (Unbounded, Included(self.last_told))] {
             for (id, link) in self.links.range_mut(range) {

@@ -139,7 +139,6 @@ impl Beacon {
         self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
         if self.late_since.is_some_and(|since| now - since >= CONGESTION[0])
             && self.has_many_fellows()
-            && ferro_wire::on('c')
         {
             self.congested_until = now + CONGESTION[1];
         }
@@ -214,11 +213,7 @@ impl Beacon {
     ) -> bool {
         let Some(Listener::Told(number)) = self.listeners.get(&link) else { return false };
         let is_crowded = WAIT_PER_LISTENER * self.listeners.len() as u32 > PERIOD;
-        if !is_crowded
-            || self.reports.is_none()
-            || now - self.by_age[number].1 < PERIOD / 3
-            || !ferro_wire::on('r')
-        {
+        if !is_crowded || self.reports.is_none() || now - self.by_age[number].1 < PERIOD / 3 {
             return false;
         }
         let recent = self.rider.take().filter(|(_, at)| now - *at < LOOK_INTERVAL / 2);
@@ -243,11 +238,7 @@ impl Beacon {
     }
 
     fn fellows_at(&self) -> Moment {
-        if self.has_many_fellows() && ferro_wire::on('f') {
-            self.next_fellows_at
-        } else {
-            Moment::NEVER
-        }
+        if self.has_many_fellows() { self.next_fellows_at } else { Moment::NEVER }
     }
 
     /// Whether its network is full, or has lately been.

@@ -112,7 +112,7 @@ impl Builder {
     }
 
     fn is_congested(&self) -> bool {
-        self.history.last().is_some_and(|beat| beat.status.is_congested) && ferro_wire::on('a')
+        self.history.last().is_some_and(|beat| beat.status.is_congested)
     }
 
     fn is_linked_by(&self, link: LinkId) -> bool {

@@ -120,3 +120,44 @@ fn the_most_couriers_that_a_builder_takes_each_hear_it_every_eight_seconds() {
     let links: BTreeSet<_> = builder.beats_ms(8_000).into_iter().map(|(link, _)| link).collect();
     assert_eq!(links.len(), 16_000);
 }
+
+#[test]
+fn thousands_of_listeners_get_no_beat_while_answers_or_riders_keep_them_told() {
+    let mut builder = Builder::asked_by(9_600);
+    builder.run_ms(20_000);
+    let (asking, riding, mut beaten) = (LinkId(1), LinkId(2), Vec::new());
+    for _ in 0..3 {
+        builder.beacon.handle_ask(asking, nonce_of(asking));
+        let Builder { beacon, pool, now } = &mut builder;
+        assert!(beacon.ride_along(riding, pool, &mut Outbox::default(), *now));
+        assert!(
+            !beacon.ride_along(riding, pool, &mut Outbox::default(), *now),
+            "it has just had one"
+        );
+        let sent = builder.run_ms(5_000).into_iter();
+        beaten
+            .extend(sent.filter(|(_, it)| matches!(it, HeartbeatMessage::Beat(_))).map(|it| it.0));
+    }
+    assert!(!beaten.contains(&asking) && !beaten.contains(&riding));
+    assert!(beaten.len() <= 2 * 9_598, "{} beats in 15 s", beaten.len());
+    assert_eq!(BTreeSet::from_iter(beaten).len(), 9_598);
+}
+
+#[test]
+fn fellows_hear_within_a_second_of_a_congestion_that_is_more_than_a_stall() {
+    let mut builder = Builder::asked_by(39);
+    (0..39).for_each(|it| builder.beacon.handle_builder_up(LinkId(it), super::bit_of(it as u16)));
+    builder.run_ms(1_000);
+    let mut says_so_after = |lateness: &[bool]| {
+        for is_late in lateness {
+            builder.beacon.set_late(*is_late, builder.now);
+            builder.run_ms(400);
+        }
+        let beats = builder.beats_ms(600);
+        assert_eq!(BTreeSet::from_iter(beats.iter().map(|(link, _)| link)).len(), 39);
+        beats.iter().all(|(_, heartbeat)| heartbeat.status.is_congested)
+    };
+    assert!(!says_so_after(&[true, true, false]));
+    assert!(says_so_after(&[true, true, true, false]));
+    assert!(!says_so_after(&[false; 30]));
+}
