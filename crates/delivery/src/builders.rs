@@ -39,7 +39,7 @@ pub(crate) struct Builders {
     pub busy: BuilderSet,
     pub swamped: BuilderSet,
     /// Those that say that their networks have lately been full.
-    congested: BuilderSet,
+    pub congested: BuilderSet,
     /// The median of their counts of listeners.
     listeners: u32,
     beats: Vec<Option<Heard>>,

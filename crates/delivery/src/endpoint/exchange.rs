@@ -35,6 +35,9 @@ const STRANGERS_BYTES: (u64, u64) = (32 << 10, 256 << 10);
 /// The requests that the others are asked about, counted once for each of them, a second and at once: 50 a second among 40.
 /// Every node has budgets of its own, so only this bounds what their retries together make builders send each other.
 const ASKED_ON: (u64, u64) = (2_000, 8_000);
+/// While most builders say that they have lately been full, each counts this many times. All that has had no receipt
+/// meanwhile comes again, and would fill them anew.
+const RECOVERING_COST: u64 = 4;
 /// What each of those counts as at least, toward a flood.
 const ASKED_BYTES: u64 = 64;
 /// The least time between the batches of all that is not urgent. It is twice that if a batch goes by many links.
@@ -317,7 +320,8 @@ impl Exchange {
         // A quarter of the burst is kept for rescues, and another for links that have credit.
         let is_stranger = cx.intake.is_stranger(origin_of(link, &request));
         let kept = (u64::from(!request.is_urgent) + u64::from(is_stranger)) * ASKED_ON.1 / 4;
-        if self.asked_on.left(cx.now) < kept + copies {
+        let cost = copies * if self.mesh.is_recovering { RECOVERING_COST } else { 1 };
+        if self.asked_on.left(cx.now) < kept + cost {
             return self.dropped += 1;
         }
         // A retry's question can wait for a batch.
@@ -328,7 +332,7 @@ impl Exchange {
             copies * (REQUEST_OPS + PASSED_NAME_OPS * names(&questions)),
             cx,
         ) {
-            self.asked_on.spend(copies, cx.now);
+            self.asked_on.spend(cost, cx.now);
             request.body = Body::Questions(questions);
             request.path.push(link.0);
             self.pass_on(&request, neighbours, cx.outbox);

@@ -5,7 +5,7 @@ use ferro_wire::courier::BuilderSet;
 use ferro_wire::heartbeat::BuilderStatus;
 use ferro_wire::{LinkId, Moment};
 
-use crate::builders::{Builders, FEW, positions};
+use crate::builders::{Builders, FEW, is_most, positions};
 use crate::neighbours::Neighbours;
 
 pub(crate) struct Mesh {
@@ -20,6 +20,8 @@ pub(crate) struct Mesh {
     pub is_strained: bool,
     /// Whether our own network is full, among many. Receipts would then come too late to save a retry.
     pub is_congested: bool,
+    /// Whether most say that theirs have lately been.
+    pub is_recovering: bool,
 }
 
 impl Mesh {
@@ -32,6 +34,7 @@ impl Mesh {
             swamped: 0,
             is_strained: false,
             is_congested: false,
+            is_recovering: false,
         }
     }
 
@@ -45,6 +48,7 @@ impl Mesh {
         (self.spared, self.swamped) = (all.spared(), all.swamped);
         self.is_strained = all.is_strain_wide(now);
         self.is_congested = all.are_most_busy() && all.others.count_ones() > FEW;
+        self.is_recovering = is_most(all.congested, all.others);
         let bit = ferro_relay::heartbeats::bit_of(builder) & !self.own;
         self.peers[usize::from(builder)] = if status.is_ready { status.builder_peers } else { 0 };
         self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };

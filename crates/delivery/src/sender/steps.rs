@@ -119,7 +119,7 @@ impl Sender {
 
     /// Asks these builders about a parcel, each by the best way.
     pub(super) fn ask(&mut self, id: ParcelId, builders: BuilderSet, now: Moment) {
-        let builders = builders & !self.builders.spared();
+        let builders = builders & !self.builders.spared() & !self.builders.congested;
         if builders == 0 {
             return;
         }
