@@ -115,7 +115,9 @@ impl World {
             snapshot: None,
             listeners: choices.number() as u32,
             is_behind: choices.flag(),
+            is_congested: false,
         };
+        let status = BuilderStatus { is_congested: status.listeners % 2 == 1, ..status };
         let mut heartbeat = Heartbeat::new(&self.puppets_key(), choices.number(), status, root);
         heartbeat.builder ^= u16::from(choices.byte() / 240);
         Arc::new(heartbeat)
