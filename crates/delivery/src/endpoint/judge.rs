@@ -56,6 +56,8 @@ pub(super) struct Offer {
     blockers: Vec<Txid>,
     /// What its last childless transaction lacks, by the latest verdict that has that one.
     bump_sat: Option<u64>,
+    /// Whether that transaction was pooled when the offer came.
+    was_last_held: bool,
     parts_left: usize,
     /// Those of the refused parts. They are tried one at a time, once every part has had its verdict.
     pieces: Vec<Pieces>,
@@ -80,6 +82,7 @@ impl Judge {
             return false;
         }
         offer.bytes = bytes_of(txs);
+        offer.was_last_held = offer.is_last_held(cx.pool);
         offer.is_large = parcel_cost_bytes(txs.iter()) > LARGE_BYTES;
         self.tokens += 1;
         if let Watch::Carried { key, .. } = offer.watch {
@@ -105,6 +108,7 @@ impl Judge {
         }
         let mut offer =
             self.offers.remove(&token).filter(|offer| cx.intake.is_open(offer.origin))?;
+        let is_last_held = offer.is_last_held(cx.pool);
         match offer.answer {
             // A part that was accepted may have been displaced again before the last was judged.
             Answer::Holding if !self.holds(offer.watch, &offer.childless, cx) => {
@@ -113,7 +117,12 @@ impl Judge {
             Answer::Holding | Answer::Later => {}
             Answer::Refused(ref mut refusal) => {
                 if let Some(bump) = refusal.advice.bump.as_mut().filter(|bump| bump.sat > 0) {
-                    bump.is_held = offer.childless.last().is_some_and(|it| cx.pool.contains(it));
+                    bump.is_held = is_last_held;
+                    // The rung has got in meanwhile, by itself or by another copy, so a higher one must now replace it
+                    // too. The next offer gets that price.
+                    if is_last_held && !offer.was_last_held {
+                        *bump = Bump::of(0);
+                    }
                 }
                 let is_awaited = offer.is_large && ends_with_a_hint(refusal.reason);
                 let add = if is_awaited { Watches::promise_hint } else { Watches::watch_for_hint };
@@ -177,6 +186,7 @@ impl Offer {
             childless,
             blockers,
             bump_sat: None,
+            was_last_held: false,
             parts_left,
             pieces: Vec::new(),
             piece: None,
@@ -216,9 +226,6 @@ impl Offer {
         }
         match verdict.outcome {
             Outcome::Accepted(_) => {
-                if has_added && self.has_last_child(&verdict.txs) {
-                    self.withdraw_advice();
-                }
                 self.unname_replaced(cx.pool);
                 if let Some((txid, refusal)) = heavier_twin(&verdict.txs, cx.pool) {
                     self.fail(Answer::refused(&refusal), [txid]);
@@ -283,12 +290,8 @@ impl Offer {
         }
     }
 
-    /// The rung has got in by itself, so a higher one must now replace it too. The next offer gets that price.
-    fn withdraw_advice(&mut self) {
-        self.bump_sat = None;
-        if let Answer::Refused(refusal) = &mut self.answer {
-            refusal.advice.bump = refusal.advice.bump.and(Some(Bump::of(0)));
-        }
+    fn is_last_held(&self, pool: &Pool) -> bool {
+        self.childless.last().is_some_and(|txid| pool.contains(txid))
     }
 
     /// A piece may have replaced every conflict by itself. A ladder must not then climb for those.

@@ -235,7 +235,12 @@ impl Sender {
         };
         let carriers = if by_all { usize::MAX } else { usize::from(!can_wait || steps >= TO_EACH) };
         // A full queue drops packets, and TCP then waits for seconds. Another link gives a rescue a second chance.
-        if is_rescue && steps == BY_COURIER && missing & strained != 0 && !is_of_most {
+        // If most have yet to answer and some have, it is only the answers that are late.
+        if is_rescue
+            && steps == BY_COURIER
+            && missing & strained != 0
+            && (!is_of_most || is_unheard)
+        {
             let links = self.neighbours.for_retry(attempt.answered_by, &mut self.rng);
             self.send_again(id, missing & strained, &links[..links.len().min(1)], 1, cx);
         }
