@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use ferro_daemon::config::{ConfigError, Override, Source};
 use ferro_rpc::client::{CallError, parse_url};
 use ferro_rpc::tls::CertificateFiles;
+use ferro_settings::{ConfigError, Override, Source};
 use serde::Deserialize;
 
 /// Everything that a server is told.

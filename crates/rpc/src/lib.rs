@@ -14,6 +14,7 @@ pub mod client;
 pub mod envelope;
 pub mod error;
 pub mod events;
+pub mod feed;
 pub mod files;
 mod half_close;
 mod handshakes;

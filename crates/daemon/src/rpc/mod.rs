@@ -21,7 +21,6 @@ mod batch;
 mod coalescer;
 mod dashboard;
 mod events;
-pub mod feed;
 mod health;
 mod http;
 mod identity;

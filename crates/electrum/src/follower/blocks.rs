@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use bitcoin::BlockHash;
 use bitcoin::hashes::Hash;
-use ferro_daemon::rpc::feed::BlockScripts;
+use ferro_rpc::feed::BlockScripts;
 use futures_util::future::ready;
 use futures_util::{StreamExt, stream};
 

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bitcoin::BlockHash;
-use ferro_daemon::rpc::feed::PoolChanges;
 use ferro_rpc::client::{CallError, Client};
+use ferro_rpc::feed::PoolChanges;
 use parking_lot::RwLockWriteGuard;
 use tokio::time::{Instant, sleep, timeout};
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bitcoin::Txid;
-use ferro_daemon::rpc::feed::{MAX_POOL_ENTRIES, PoolChanges};
+use ferro_rpc::feed::{MAX_POOL_ENTRIES, PoolChanges};
 
 use crate::index::{Pool, Pooled, Salt};
 

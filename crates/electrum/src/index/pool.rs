@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bitcoin::Txid;
 use ferro_chain::hashing::KeyedHasher;
-use ferro_daemon::rpc::feed::PoolEntry;
 use ferro_linearize::FeeRate;
+use ferro_rpc::feed::PoolEntry;
 use smallvec::SmallVec;
 
 use super::key::{Salt, ScriptKey};

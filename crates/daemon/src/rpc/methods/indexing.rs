@@ -7,11 +7,11 @@ use bitcoin::ScriptBuf;
 use ferro_chain::{ChainView, History, Tx, Txid};
 use ferro_node::{Node, PoolChange, StorageError};
 use ferro_pool::Survey;
+use ferro_rpc::feed::{BlockScripts, MAX_POOL_ENTRIES, PackedScripts, PoolChanges, PoolEntry};
 
 use super::chain::{find_block, indexed_body_of};
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
-use crate::rpc::feed::{BlockScripts, MAX_POOL_ENTRIES, PackedScripts, PoolChanges, PoolEntry};
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Outcome, Plan, long_read, storage_failed};
 use crate::rpc::turns::Errand;
