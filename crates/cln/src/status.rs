@@ -39,6 +39,7 @@ pub async fn report(backend: Arc<Backend>, _: IgnoredAny) -> anyhow::Result<Valu
         })
     });
     Ok(json!({
+        "version": ferro_rpc::version::get(),
         "error": work.trouble().or(node_error),
         "queued": queued,
         "armed": channels.iter().map(|(_, channel)| channel.armed).sum::<u64>(),

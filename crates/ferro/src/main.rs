@@ -23,9 +23,12 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The release and its commit.
+const VERSION: &str = env!("FERRO_VERSION");
+
 /// Ferrocoin's pool and relay: gets a wallet's rescue to the builders, and keeps it there.
 #[derive(Debug, Parser)]
-#[command(name = "ferro", version)]
+#[command(name = "ferro", version = VERSION)]
 enum Command {
     /// Run one node
     Node(node::Args),
@@ -55,6 +58,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    ferro_rpc::version::set(VERSION);
     let command = if cln_plugin::is_wanted() { Command::ClnPlugin } else { Command::parse() };
     let outcome = match command {
         Command::Node(args) => node::run(args),

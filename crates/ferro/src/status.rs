@@ -86,6 +86,7 @@ async fn until_ok(target: &Target) -> anyhow::Result<(String, Status)> {
 
 fn screen(url: &str, status: &Status) -> String {
     let mut rows = vec![("Status", format!("{} at {url}", status.status))];
+    rows.extend(status.version.clone().map(|version| ("Version", version)));
     rows.extend(status.node.iter().flat_map(figures));
     if let Some(expiry) = status.certificate_expiry {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
@@ -172,6 +173,7 @@ fn standing(member: &MemberStatus) -> String {
     if let Some(node) = &member.node {
         words.push(format!("block {}", node.tip.height));
         words.extend(node.catching_up.clone().or(node.disk.map(room)));
+        words.extend(node.version.clone());
     }
     words.join(", ")
 }

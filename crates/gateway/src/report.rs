@@ -9,6 +9,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use ferro_rpc::info::{MemberInfo, MemberState, MemberStatus, Status};
 use ferro_rpc::tls::Certificate;
+use ferro_rpc::version;
 use futures_util::future::join_all;
 use prometheus::{Gauge, GaugeVec, Opts, Registry, TextEncoder};
 use serde_json::{Value, json};
@@ -60,7 +61,15 @@ pub async fn status(gateway: &Gateway) -> Status {
     });
     let (status, warnings) = diagnose(gateway, &view);
     let certificate_expiry = gateway.certificate.as_ref().map(Certificate::expiry_unix_s);
-    Status { status: status.into(), warnings, certificate_expiry, node, members: members.collect() }
+    let version = Some(version::get().into());
+    Status {
+        status: status.into(),
+        version,
+        warnings,
+        certificate_expiry,
+        node,
+        members: members.collect(),
+    }
 }
 
 /// The members are asked at different moments, so only the leader can compare those that are in step.
@@ -221,6 +230,10 @@ fn page(gateway: &Gateway) -> prometheus::Result<String> {
     let (group, view, registry) =
         (&gateway.group, gateway.group.view(View::clone), Registry::new());
     registry.register(Box::new(gateway.changes.clone()))?;
+    let build = Opts::new(version::METRIC, version::METRIC_HELP);
+    let build = Gauge::with_opts(build.const_label("version", version::get()))?;
+    build.set(1.0);
+    registry.register(Box::new(build))?;
     let needed =
         Gauge::new("ferro_gateway_copies_needed", "The disks that an acknowledgement takes.")?;
     needed.set(group.copies.max(view.size() / 2 + 1) as f64);

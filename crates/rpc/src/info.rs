@@ -114,6 +114,8 @@ pub struct Trouble {
 pub struct Status {
     /// As at `/health`, but `degraded` also while a member is down or a renewal has been refused.
     pub status: String,
+    /// The release and commit of whoever answers. An earlier release does not say.
+    pub version: Option<String>,
     /// What an operator must see to.
     pub warnings: Vec<String>,
     /// When the server's certificate expires, in seconds since 1970, if it has one.
@@ -129,6 +131,8 @@ pub struct Status {
 pub struct Figures {
     /// Its key.
     pub id: String,
+    /// Its release and commit.
+    pub version: Option<String>,
     /// While it is not ready, or fetches old blocks: what it waits for, how far it has come, and the time left.
     pub catching_up: Option<String>,
     /// Its tip.

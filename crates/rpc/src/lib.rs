@@ -32,6 +32,7 @@ mod strangers;
 pub mod text;
 pub mod tls;
 pub mod turnstile;
+pub mod version;
 
 /// A reply's header that gives the node's clock, in microseconds since 1970.
 pub const CLOCK_HEADER: &str = "ferro-clock";

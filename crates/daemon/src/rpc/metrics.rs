@@ -14,6 +14,7 @@ use ferro_node::{GroupRole, LadderVerdict, Node, Reply, SavedReply};
 use ferro_pool::Reason;
 use ferro_relay::Direction;
 use ferro_rpc::auth::Role;
+use ferro_rpc::version;
 use ferro_wire::Purpose;
 use prometheus::core::Collector;
 use prometheus::{
@@ -83,6 +84,7 @@ pub(super) async fn scrape(State(backend): State<Backend>) -> Response {
         let mut page = Page::default();
         let is_healthy = Health::of(node, &shared).status == "ok";
         page.add("ferro_healthy", "Whether /health is 200.", is_healthy);
+        page.add_by(version::METRIC, version::METRIC_HELP, "version", [(version::get(), 1)]);
         pool(&mut page, node);
         chain_and_saved(&mut page, node);
         courier(&mut page, node);

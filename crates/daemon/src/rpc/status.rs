@@ -30,6 +30,7 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
         let (tip, freshness) = (tip(node), node.freshness());
         let figures = Figures {
             id: id.to_string(),
+            version: Some(ferro_rpc::version::get().into()),
             catching_up: reason.or_else(|| node.progress().map(|progress| progress.to_string())),
             tip,
             tip_age_s: (tip.height > 0).then(|| node.tip_age().as_secs()),
@@ -67,7 +68,8 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
     let status = if status == "ok" && needs_mending { "degraded" } else { status };
     let node = Some(Figures { disk: disk_use.on(&backend.file.datadir), ..figures });
     let certificate_expiry = backend.certificate.as_ref().map(Certificate::expiry_unix_s);
-    Ok(Status { status: status.into(), warnings, certificate_expiry, node, members })
+    let version = Some(ferro_rpc::version::get().into());
+    Ok(Status { status: status.into(), version, warnings, certificate_expiry, node, members })
 }
 
 pub(super) fn tip(node: &Node) -> Tip {

@@ -39,6 +39,24 @@ fn a_node_shows_its_tip_records_deadline_and_disk() {
 }
 
 #[test]
+fn every_server_gives_the_commit_in_its_status_and_its_metrics() {
+    let network = Network::solo();
+    let (gateway, words) = (network.gateway(0.., 1), ferro(network.dir(), "--version").unwrap());
+    let version = words.trim().strip_prefix("ferro ").unwrap();
+    let commit = version.strip_prefix(concat!(env!("CARGO_PKG_VERSION"), "+")).unwrap();
+    assert!(!commit.is_empty());
+    for server in [&network[0], &gateway] {
+        assert_eq!(server.metric(&format!("ferro_build_info{{version=\"{version}\"}}")), 1.0);
+        let words = format!("status --wait 120 --config {}", server.entry.command[3]);
+        let screen = ferro(network.dir(), &words).unwrap();
+        assert!(screen.contains(&format!("Version      {version}\n")), "{screen}");
+    }
+    until("the member's own", || {
+        gateway.call("getstatus", json!([]))["members"][0]["node"]["version"] == version
+    });
+}
+
+#[test]
 fn a_gateway_shows_its_members_and_checks_their_passwords() {
     let network = Network::start(
         "--nodes 4 --builders 1 --group 3 --set rpc.wallet_auth=w:1 --set rpc.read_only_auth=r:1",

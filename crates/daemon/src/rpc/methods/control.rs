@@ -19,10 +19,10 @@ pub(super) const METHODS: &[Method] = &[
         name: "getstatus",
         about: "Gives what `ferro status` shows.",
         params: &[],
-        result: "`{status, warnings, certificate_expiry, node: {id, catching_up, tip, tip_age_s, builders, \
+        result: "`{status, version, warnings, certificate_expiry, node: {id, version, catching_up, tip, tip_age_s, builders, \
                  builders_heard, records, watched, nearest_deadline_height, disk: {used_bytes, free_bytes, \
                  growth_bytes_per_day, days_left}}, members: [{id, address, state, behind, node?}]}`. What is unknown \
-                 or does not apply is null. `status` is as at `/health`, but `degraded` also while a \
+                 or absent is null. `status` is as at `/health`, but `degraded` also while a \
                  member is down or a renewal has been refused. `records` counts each state. A member's \
                  `state` is `leader`, `follower`, `catching-up` or `down`, and `behind` counts the committed \
                  changes that it lacks. A gateway gives each member's `node`, and the leader's as its own.",
