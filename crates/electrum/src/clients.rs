@@ -15,6 +15,9 @@ use tokio_util::sync::CancellationToken;
 use crate::config::Limits;
 use crate::lanes::{Lane, Lanes, Turn};
 
+/// No two connections share an id, whatever their listeners.
+static ARRIVALS: AtomicU64 = AtomicU64::new(1);
+
 pub struct Clients {
     limits: Limits,
     lanes: Lanes,
@@ -25,7 +28,6 @@ pub struct Clients {
 
 #[derive(Default)]
 struct Table {
-    arrivals: u64,
     count: usize,
     crowds: HashMap<IpAddr, Crowd>,
 }
@@ -43,7 +45,7 @@ pub struct Client {
     pub closing: CancellationToken,
     /// Whether it takes silence to mean that nothing has changed.
     pub is_subscriber: AtomicBool,
-    address: IpAddr,
+    pub address: IpAddr,
     all: Arc<Clients>,
     lanes: Arc<Lanes>,
     bytes: AtomicUsize,
@@ -75,8 +77,8 @@ impl Clients {
             let quietest_first = |client: &Client| client.last_request_us.load(Relaxed);
             table.close(self.limits.connections.div_ceil(200), |_| 1, quietest_first);
         }
-        (table.arrivals, table.count) = (table.arrivals + 1, table.count + 1);
-        let id = table.arrivals;
+        table.count += 1;
+        let id = ARRIVALS.fetch_add(1, Relaxed);
         let crowd = table.crowds.entry(address).or_insert_with(|| Crowd {
             lanes: Arc::new(Lanes::of_address()),
             members: HashMap::new(),
@@ -94,6 +96,14 @@ impl Clients {
         client.note_request();
         crowd.members.insert(id, client.clone());
         client
+    }
+
+    pub fn count(&self) -> usize {
+        self.table.lock().count
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
     }
 
     /// Closes every connection that has a subscription.

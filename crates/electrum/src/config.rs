@@ -1,10 +1,11 @@
 //! The server's settings. `docs/electrum.toml` explains them.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use ferro_rpc::auth::Auth;
 use ferro_rpc::client::{CallError, parse_url};
-use ferro_rpc::tls::CertificateFiles;
+use ferro_rpc::tls::{CertificateFiles, is_loopback};
 use ferro_settings::{ConfigError, Override, Source};
 use serde::Deserialize;
 
@@ -34,6 +35,12 @@ pub struct Config {
     pub allow_cleartext: bool,
     /// Where they connect over TLS, if anywhere.
     pub tls: Option<Tls>,
+    /// The balancers that name each client by the PROXY protocol. From any other address that is an error.
+    pub proxies: Vec<IpAddr>,
+    /// Where the operator's own wallets connect, if anywhere.
+    pub private: Option<Private>,
+    /// Where the operator asks how it is doing.
+    pub monitor: Monitor,
     /// What clients may take.
     pub limits: Limits,
     /// Which events are logged.
@@ -52,6 +59,47 @@ pub struct Tls {
     pub certificate: PathBuf,
     /// A PEM file of its key.
     pub key: PathBuf,
+}
+
+/// The port whose clients act with a wallet's password, quota and events.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Private {
+    /// Where they connect. Without `tls` it is on loopback.
+    pub listen: SocketAddr,
+    /// A wallet's `user:password` at the node.
+    pub auth: Option<String>,
+    /// Or a file that has one.
+    pub cookie: Option<PathBuf>,
+    /// With this it takes only TLS, and only clients that have a certificate.
+    pub tls: Option<PrivateTls>,
+}
+
+/// What each end of a private connection shows.
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PrivateTls {
+    /// A PEM file of the server's certificate, followed by its chain.
+    pub certificate: PathBuf,
+    /// A PEM file of its key.
+    pub key: PathBuf,
+    /// A PEM file of the authorities that sign the clients' certificates.
+    pub client_ca: PathBuf,
+}
+
+/// The port of `/health`, `/metrics` and `ferro status`.
+#[derive(Clone, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Monitor {
+    /// Its address. By default it has any free port on loopback, so that several servers can share a machine.
+    pub listen: SocketAddr,
+    /// The `user:password` for all but `/health`. Without it, each start writes a cookie.
+    pub auth: Option<String>,
+    /// Whether `listen` may be off loopback without `tls`. It is off because the password would cross the network.
+    /// Turn it on only on a network that you trust. See `journal/tls.md`.
+    pub allow_cleartext: bool,
+    /// With this it takes only TLS.
+    pub tls: Option<CertificateFiles>,
 }
 
 /// What clients may take.
@@ -77,6 +125,38 @@ impl Tls {
     }
 }
 
+impl PrivateTls {
+    pub(crate) fn files(&self) -> CertificateFiles {
+        CertificateFiles { certificate: self.certificate.clone(), key: self.key.clone() }
+    }
+}
+
+impl Private {
+    pub(crate) fn node_auth(&self) -> Auth {
+        self.cookie
+            .clone()
+            .map_or(Auth::Password(self.auth.clone().unwrap_or_default()), Auth::Cookie)
+    }
+
+    fn check(&self, source: &Source) -> Result<(), ConfigError> {
+        let has_one = self.auth.is_some() != self.cookie.is_some();
+        source.require(has_one, "private", "needs either a wallet's `auth` or a `cookie`")?;
+        self.auth.iter().try_for_each(|auth| source.require_password("private.auth", auth))?;
+        source.require(
+            self.tls.is_some() || is_loopback(self.listen.ip()),
+            "private.listen",
+            "would let other machines act as your wallet. Give it `[private.tls]`, with a `client_ca`",
+        )
+    }
+}
+
+impl Default for Monitor {
+    fn default() -> Self {
+        let listen = SocketAddr::from(([127, 0, 0, 1], 0));
+        Self { listen, auth: None, allow_cleartext: false, tls: None }
+    }
+}
+
 impl Default for Config {
     fn default() -> Self {
         Self {
@@ -89,6 +169,9 @@ impl Default for Config {
             listen: SocketAddr::from(([127, 0, 0, 1], 60401)),
             allow_cleartext: false,
             tls: None,
+            proxies: Vec::new(),
+            private: None,
+            monitor: Monitor::default(),
             limits: Limits::default(),
             log: "info".to_owned(),
             log_json: false,
@@ -137,18 +220,43 @@ impl Config {
             )?;
         }
         source.require_private("", config.listen, config.allow_cleartext)?;
+        config.private.iter().try_for_each(|private| private.check(&source))?;
+        let Monitor { listen, auth, allow_cleartext, tls } = &config.monitor;
+        source.require_private("monitor.", *listen, *allow_cleartext || tls.is_some())?;
+        auth.iter().try_for_each(|auth| source.require_password("monitor.auth", auth))?;
         let Limits { connections, subscriptions, history, client_bytes } = config.limits;
         source.require_in(1..=1_000_000, "limits.connections", connections)?;
         source.require_in(1..=10_000_000, "limits.subscriptions", subscriptions)?;
         source.require_in(1..=1_000_000, "limits.history", history.unwrap_or(1))?;
         source.require_in(16 << 20..=1 << 40, "limits.client_bytes", client_bytes)?;
-        let home = path.and_then(Path::parent).unwrap_or(Path::new(""));
-        let files = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        files
-            .chain(&mut config.ca)
-            .chain(&mut config.cookie)
-            .chain([&mut config.dir])
-            .for_each(|file| *file = home.join(&file));
+        config.resolve_paths(path.and_then(Path::parent).unwrap_or(Path::new("")));
         Ok(config)
+    }
+
+    /// Where a running server has written the address of its `monitor`.
+    pub fn monitor_address_file(&self) -> PathBuf {
+        self.dir.join("monitor.address")
+    }
+
+    /// Where it has written the password for that, unless it was given one.
+    pub fn cookie_file(&self) -> PathBuf {
+        self.dir.join("monitor.cookie")
+    }
+
+    pub(crate) fn node_auth(&self) -> Auth {
+        self.cookie.clone().map_or(Auth::Password(self.auth.clone()), Auth::Cookie)
+    }
+
+    fn resolve_paths(&mut self, home: &Path) {
+        let mut files = vec![&mut self.dir];
+        files.extend(self.ca.iter_mut().chain(&mut self.cookie));
+        files.extend(self.tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
+        files.extend(self.monitor.tls.iter_mut().flat_map(|it| [&mut it.certificate, &mut it.key]));
+        if let Some(Private { cookie, tls, .. }) = &mut self.private {
+            files.extend(cookie);
+            let tls = tls.iter_mut();
+            files.extend(tls.flat_map(|it| [&mut it.certificate, &mut it.key, &mut it.client_ca]));
+        }
+        files.into_iter().for_each(|file| *file = home.join(&file));
     }
 }

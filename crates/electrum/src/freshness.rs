@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 pub const MAX_AGE: Duration = Duration::from_secs(5);
 /// Requests wait out the first part of any trouble, and are then refused at once. Wallets wait 5 s or more.
 const PATIENCE: Duration = Duration::from_secs(3);
+const UNREAD: &str = "it has yet to read the node";
 
 /// The tip of the index's view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +64,13 @@ impl Freshness {
         self.state.borrow().expiry.elapsed()
     }
 
+    /// Why the view is of no use, if it is not.
+    pub fn trouble(&self) -> Option<String> {
+        let state = self.state.borrow();
+        let why = || state.trouble.clone().unwrap_or_else(|| UNREAD.to_owned());
+        (Instant::now() >= state.expiry).then(why)
+    }
+
     /// Waits a little for a view that is fresh, and that has all that the node had done by `seen`.
     pub async fn require(&self, seen: Option<Instant>) -> Result<Tip, RpcError> {
         let mut changes = self.state.subscribe();
@@ -77,7 +85,7 @@ impl Freshness {
             };
             self.nudge.notify_one();
             if timeout_at(expiry + PATIENCE, changes.changed()).await.is_err() {
-                let why = trouble.unwrap_or_else(|| "it has yet to read the node".to_owned());
+                let why = trouble.unwrap_or_else(|| UNREAD.to_owned());
                 return Err(Code::NotReady.because(format!("The index is catching up: {why}")));
             }
         }

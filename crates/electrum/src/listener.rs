@@ -1,14 +1,19 @@
-//! The ports, plain and encrypted.
+//! The ports: plain or encrypted, and public or private.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use ferro_rpc::tls::Certificate;
+use proxy_header::ParseConfig;
+use proxy_header::io::ProxiedStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
+use crate::audience::Audience;
 use crate::connection;
 use crate::parents::RefusedParents;
 use crate::server::Server;
@@ -18,55 +23,103 @@ use crate::session::Caller;
 const CONNECTION_BYTES: [usize; 2] = [16 << 10, 32 << 10];
 /// The wait after the system has refused a connection, as when files run out.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
+/// A proxy sends its header at once. Until then its connection counts against no address.
+const HEADER_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<Certificate>,
+    port: Arc<Port>,
+}
+
+/// How one port treats its connections.
+pub struct Port {
+    pub server: Arc<Server>,
+    /// Whose its clients are, once they have passed any handshake.
+    pub audience: Arc<Audience>,
+    pub tls: Option<Certificate>,
+    /// The addresses whose connections begin with a header of the PROXY protocol.
+    pub proxies: Vec<IpAddr>,
 }
 
 impl Listener {
-    pub fn bind(address: SocketAddr, tls: Option<Certificate>) -> anyhow::Result<Self> {
-        let socket = ferro_rpc::server::bind(address).and_then(TcpListener::from_std);
-        let socket = socket.with_context(|| format!("cannot listen on {address}"))?;
-        tracing::info!(address = %socket.local_addr()?, tls = tls.is_some(), "listening");
-        Ok(Self { socket, tls })
+    pub fn bind(address: SocketAddr, port: Port) -> anyhow::Result<Self> {
+        let socket = bind(address)?;
+        let (tls, clients) = (port.tls.is_some(), port.audience.name());
+        tracing::info!(address = %socket.local_addr()?, tls, clients, "listening");
+        Ok(Self { socket, port: port.into() })
     }
 
     /// Serves clients until it is dropped, and they are closed then.
-    pub async fn run(&self, server: &Arc<Server>) {
+    pub async fn run(&self) {
         let mut connections = tokio::task::JoinSet::new();
         loop {
             let Ok((stream, from)) = self.socket.accept().await else {
                 tokio::time::sleep(ACCEPT_PAUSE).await;
                 continue;
             };
-            let (client, tls) = (server.clients.admit(from.ip()), self.tls.clone());
-            let caller = Caller {
-                server: server.clone(),
-                parents: RefusedParents::new(client.charge(0)).into(),
-                client,
-                last_broadcast: None.into(),
-                shown: Default::default(),
-            };
-            connections.spawn(async move {
-                let _charge = caller.client.charge(CONNECTION_BYTES[usize::from(tls.is_some())]);
-                caller.client.closing.run_until_cancelled(serve(&caller, stream, tls)).await;
-                caller.client.leave();
-            });
+            let (port, from) = (self.port.clone(), from.ip().to_canonical());
+            _ = stream.set_nodelay(true);
+            if port.proxies.iter().any(|proxy| proxy.to_canonical() == from) {
+                connections.spawn(port.serve_proxy(stream, from));
+            } else {
+                // Counted at once, so that no flood can open more files than the limit.
+                let caller = port.admit_before_handshake(from);
+                connections.spawn(async move { port.serve(stream, caller).await });
+            }
             while connections.try_join_next().is_some() {}
         }
     }
 }
 
-async fn serve(caller: &Caller, stream: TcpStream, tls: Option<Certificate>) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    match tls {
-        None => Box::pin(connection::serve(caller, stream)).await,
-        Some(tls) => {
-            Box::pin(async {
-                connection::serve(caller, tls.acceptor().accept(stream).await?).await
-            })
-            .await
+pub fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let socket = ferro_rpc::server::bind(address).and_then(TcpListener::from_std);
+    socket.with_context(|| format!("cannot listen on {address}"))
+}
+
+impl Port {
+    async fn serve_proxy(self: Arc<Self>, stream: TcpStream, proxy: IpAddr) {
+        let config = ParseConfig { include_tlvs: false, ..ParseConfig::default() };
+        let opening = timeout(HEADER_PATIENCE, ProxiedStream::create_from_tokio(stream, config));
+        match opening.await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())) {
+            Ok(stream) => {
+                let client = stream.proxy_header().proxied_address().map(|it| it.source.ip());
+                self.serve(stream, self.admit_before_handshake(client.unwrap_or(proxy))).await;
+            }
+            Err(error) => tracing::debug!(%proxy, %error, "a proxy has sent no header"),
         }
     }
+
+    /// Whoever has yet to show a certificate is a stranger, and can push out only other strangers.
+    fn admit_before_handshake(&self, address: IpAddr) -> Caller {
+        self.admit(if self.tls.is_some() { &self.server.public } else { &self.audience }, address)
+    }
+
+    fn admit(&self, audience: &Arc<Audience>, address: IpAddr) -> Caller {
+        let client = audience.clients.admit(address);
+        Caller {
+            server: self.server.clone(),
+            audience: audience.clone(),
+            parents: RefusedParents::new(client.charge(0)).into(),
+            _charge: client.charge(CONNECTION_BYTES[usize::from(self.tls.is_some())]),
+            client,
+            last_broadcast: None.into(),
+            shown: Default::default(),
+        }
+    }
+
+    async fn serve(&self, stream: impl AsyncRead + AsyncWrite + Unpin, mut caller: Caller) {
+        let Some(tls) = &self.tls else { return converse(&caller, stream).await };
+        let handshake = Box::pin(tls.acceptor().accept(stream));
+        let Some(Ok(stream)) = caller.client.closing.run_until_cancelled(handshake).await else {
+            return;
+        };
+        if self.audience.is_private {
+            caller = self.admit(&self.audience, caller.client.address);
+        }
+        converse(&caller, stream).await;
+    }
+}
+
+async fn converse(caller: &Caller, stream: impl AsyncRead + AsyncWrite) {
+    caller.client.closing.run_until_cancelled(Box::pin(connection::serve(caller, stream))).await;
 }

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use tokio::time::Instant;
 
+use crate::audience::Audience;
 use crate::clients::{Charge, Client};
 use crate::freshness::Tip;
 use crate::index::{Index, ReadError, ScriptHash, ScriptKey, Status, UNLIMITED};
@@ -26,7 +27,9 @@ pub const SHORT_READ_ITEMS: usize = 128;
 /// What all parts of a connection share.
 pub struct Caller {
     pub server: Arc<Server>,
+    pub audience: Arc<Audience>,
     pub client: Arc<Client>,
+    pub _charge: Charge,
     /// When the node last took a broadcast of its own, which its reads must show.
     pub last_broadcast: Mutex<Option<Instant>>,
     pub parents: Mutex<RefusedParents>,
@@ -75,6 +78,12 @@ impl Drop for Session<'_> {
         let subscriptions = &self.caller.server.subscriptions;
         self.scripts.keys().for_each(|script| subscriptions.remove(*script, &self.inbox));
         subscriptions.remove_tip(&self.inbox);
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        self.client.leave();
     }
 }
 
@@ -162,7 +171,7 @@ impl Caller {
         params: impl Serialize,
     ) -> Result<T, RpcError> {
         let _turn = self.client.enter(Lane::ShortFetch).await;
-        self.server.node.call(method, params).await.map_err(node_error)
+        self.audience.node.call(method, params).await.map_err(node_error)
     }
 }
 

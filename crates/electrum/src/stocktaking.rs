@@ -42,7 +42,7 @@ async fn take_stock(server: &Server) -> Option<Stock> {
         pruneheight: Option<u32>,
         unavailable_height: Option<u32>,
     }
-    let Server { node, index, .. } = server;
+    let (node, index) = (&server.public.node, &server.index);
     let info: Info = node.call("getblockchaininfo", [(); 0]).await.ok()?;
     let Some(height) = info.unavailable_height else {
         return Some(if info.pruneheight > Some(0) { Stock::Partial } else { Stock::Whole });

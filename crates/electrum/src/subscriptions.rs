@@ -64,6 +64,10 @@ impl Subscriptions {
         self.tips.lock().remove(&inbox.id);
     }
 
+    pub fn count(&self) -> usize {
+        self.scripts.lock().len()
+    }
+
     /// Every script that somebody follows, in order.
     pub fn scripts(&self) -> Vec<ScriptKey> {
         let mut scripts = Vec::from_iter(self.scripts.lock().keys().map(|(script, _)| *script));

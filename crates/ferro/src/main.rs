@@ -38,7 +38,7 @@ enum Command {
     Electrum(electrum::Args),
     /// Be Core Lightning's chain backend, and arm its penalties. `lightningd` runs this
     ClnPlugin,
-    /// Show how a node or a gateway is doing. It exits with 0 only if that is `ok`
+    /// Show how a node, a gateway or an Electrum server is doing. It exits with 0 only if that is `ok`
     Status(status::Args),
     /// Call a node or a gateway
     Rpc(rpc::Args),

@@ -1,4 +1,4 @@
-//! `ferro status`: how a node or a gateway is doing, on one screen.
+//! `ferro status`: how a server is doing, on one screen.
 
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use backon::{ConstantBuilder, Retryable};
 use ferro_rpc::client::CallError;
-use ferro_rpc::info::{Disk, Figures, MemberState, MemberStatus, Status};
+use ferro_rpc::info::{Disk, Electrum, Figures, MemberState, MemberStatus, Status};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 
 use crate::rpc::{RETRY, is_not_running, print};
@@ -88,6 +88,12 @@ fn screen(url: &str, status: &Status) -> String {
     let mut rows = vec![("Status", format!("{} at {url}", status.status))];
     rows.extend(status.version.clone().map(|version| ("Version", version)));
     rows.extend(status.node.iter().flat_map(figures));
+    if let Some(Electrum { height, connections, subscriptions }) = status.electrum {
+        let [wallets, scripts] = [(connections, "connection"), (subscriptions, "subscription")]
+            .map(|(count, noun)| counted(count as u64, noun));
+        rows.push(("Index", height.map_or("not ready".into(), |height| format!("block {height}"))));
+        rows.push(("Clients", format!("{wallets}, {scripts}")));
+    }
     if let Some(expiry) = status.certificate_expiry {
         let now = UNIX_EPOCH.elapsed().unwrap_or_default();
         let left = Duration::from_secs(expiry.max(0).cast_unsigned()).checked_sub(now);

@@ -17,7 +17,7 @@ pub struct Target {
     /// Which of its nodes, by name or position [default: the first builder]
     #[arg(long, requires = "dir")]
     node: Option<String>,
-    /// Instead of --dir, a node's or a gateway's own settings, which give its address and credentials
+    /// Instead of --dir, a server's own settings, which give its address and credentials
     #[arg(long, value_name = "FILE", conflicts_with_all = ["node", "cookie"])]
     config: Option<PathBuf>,
     /// Or its address, such as https://host:18643 [default: 127.0.0.1:18643]
@@ -111,7 +111,7 @@ impl Server {
     }
 }
 
-/// How the node or the gateway with these settings takes clients.
+/// How the server with these settings takes calls.
 fn read_settings(path: &Path) -> anyhow::Result<(RpcSection, Credentials)> {
     let source = Source::read(path, &[])?;
     if source.has("nodes") || source.has("copies") {
@@ -120,6 +120,22 @@ fn read_settings(path: &Path) -> anyhow::Result<(RpcSection, Credentials)> {
         return Ok((
             RpcSection { listen, tls, allow_cleartext, ..RpcSection::default() },
             Credentials::Given(auth),
+        ));
+    }
+    if source.has("dir") || source.has("url") {
+        let config = ferro_electrum::Config::load(Some(path), &[])?;
+        let ferro_electrum::Monitor { mut listen, auth, allow_cleartext, tls } =
+            config.monitor.clone();
+        if listen.port() == 0 {
+            let address = read(&config.monitor_address_file());
+            let address = address.and_then(|address| Ok(address.parse()?));
+            listen = address.context(CallError::NotConnected("it has not started".into()))?;
+        }
+        let credentials =
+            auth.map_or(Credentials::Cookie(config.cookie_file()), Credentials::Given);
+        return Ok((
+            RpcSection { listen, tls, allow_cleartext, ..RpcSection::default() },
+            credentials,
         ));
     }
     let file = NodeFile::load(path, &[])?;

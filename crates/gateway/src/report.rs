@@ -69,6 +69,7 @@ pub async fn status(gateway: &Gateway) -> Status {
         certificate_expiry,
         node,
         members: members.collect(),
+        electrum: None,
     }
 }
 

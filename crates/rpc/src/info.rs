@@ -109,7 +109,7 @@ pub struct Trouble {
     pub advice: String,
 }
 
-/// The result of `getstatus`, from a node or a gateway.
+/// The result of `getstatus`, from a node, a gateway or an Electrum server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     /// As at `/health`, but `degraded` also while a member is down or a renewal has been refused.
@@ -124,6 +124,20 @@ pub struct Status {
     pub node: Option<Figures>,
     /// The group, or a gateway's nodes. A lone node has none.
     pub members: Vec<MemberStatus>,
+    /// Only from an Electrum server.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub electrum: Option<Electrum>,
+}
+
+/// Where an Electrum server stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Electrum {
+    /// Its index's tip, once it has one.
+    pub height: Option<u32>,
+    /// How many wallets are connected.
+    pub connections: usize,
+    /// How many scripts they follow.
+    pub subscriptions: usize,
 }
 
 /// Where one node stands.

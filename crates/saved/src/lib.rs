@@ -512,6 +512,11 @@ impl Saved {
             .chain(self.watcher.full_quotas(stats.fired_bytes))
     }
 
+    /// Whether the quota would take a stranger's broadcast that pays `price`.
+    pub fn has_room_for_strangers(&self, price: ferro_pool::FeeRate) -> bool {
+        self.calls.has_room_for_strangers(&self.reconciler.records, price)
+    }
+
     /// When the last write failed, if it did. One that hangs is failing now, and so is a disk that takes none.
     pub fn failed_unix_s(&self, clock: Clock) -> Option<u32> {
         let store = &self.reconciler.records.store;

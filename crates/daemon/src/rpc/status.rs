@@ -69,7 +69,15 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
     let node = Some(Figures { disk: disk_use.on(&backend.file.datadir), ..figures });
     let certificate_expiry = backend.certificate.as_ref().map(Certificate::expiry_unix_s);
     let version = Some(ferro_rpc::version::get().into());
-    Ok(Status { status: status.into(), version, warnings, certificate_expiry, node, members })
+    Ok(Status {
+        status: status.into(),
+        version,
+        warnings,
+        certificate_expiry,
+        node,
+        members,
+        electrum: None,
+    })
 }
 
 pub(super) fn tip(node: &Node) -> Tip {

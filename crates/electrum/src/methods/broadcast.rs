@@ -1,7 +1,7 @@
 //! Broadcasts. They need nothing of the index, so they work while it is catching up.
 //!
-//! The node takes each as a stranger's rescue: it saves it, pairs it with a parent that it refused for
-//! its fee, and sends it by courier.
+//! The node takes each as a rescue: it saves it, pairs it with a parent that it refused for its fee, and sends it by
+//! courier. For a wallet it would send a lone transaction as a payment, so a private client's goes as a package.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +25,7 @@ use crate::session::{Caller, node_error};
 const SHORT_BROADCAST_DIGITS: usize = 8 << 10;
 /// The reasons for which a broadcast gets -25.
 const UNVERIFIED: [&str; 2] = ["bad-txns-inputs-missingorspent", "max-fee-exceeded"];
+const STORAGE_FAILED: &str = "storage-failed";
 /// For so long a node that is down or starting is tried again. ldk-node waits 5 s.
 const RETRY_TIME: Duration = Duration::from_secs(4);
 const RETRY_GAP: Duration = Duration::from_millis(100);
@@ -56,8 +57,12 @@ struct Submission {
     tx: Option<Tx>,
     /// Its [refused ancestors](crate::parents), until they are sent with it.
     ancestors: Vec<Tx>,
+    /// The call's own argument, while a lone transaction is tried as a package.
+    alone: Option<Box<RawValue>>,
     is_verbose: bool,
     is_accepted: bool,
+    /// Whether it was refused as a package for the node's disk or quota.
+    lacked_room: bool,
     /// Whether some try may have been saved, although no answer said so.
     is_in_doubt: bool,
     outcome: Option<Outcome>,
@@ -71,6 +76,9 @@ pub async fn broadcast(caller: &Caller, calls: Vec<&Call>) -> Vec<Outcome> {
             && let Some(tx) = submission.decode(caller).await
         {
             submission.ancestors = caller.parents.lock().ancestors_of(tx);
+            if caller.audience.is_private {
+                submission.wrap();
+            }
         }
         all.push(submission);
     }
@@ -102,7 +110,7 @@ async fn submit(caller: &Caller, mut run: Vec<&mut Submission>, deadline: Instan
         let lane = if is_short { Lane::ShortBroadcast } else { Lane::LongBroadcast };
         let turn = caller.client.enter(lane).await;
         let calls = Vec::from_iter(run.iter().map(|it| (it.method, [&it.raw])));
-        let results = match caller.server.node.batch(calls).await {
+        let results = match caller.audience.node.batch(calls).await {
             Ok(replies) => replies.into_iter().map(Reply::parse).collect(),
             Err(error) => vec![Err(error); run.len()],
         };
@@ -116,8 +124,9 @@ async fn submit(caller: &Caller, mut run: Vec<&mut Submission>, deadline: Instan
             }
         }
         // A later one may have been refused for the lack of one that was not judged.
-        let grown =
-            Vec::from_iter((0..run.len()).filter(|at| run[*at].add_ancestors(*at == judged)));
+        let grown = Vec::from_iter((0..run.len()).filter(|at| {
+            (*at < judged && run[*at].unwrap_if_refused()) || run[*at].add_ancestors(*at == judged)
+        }));
         run.drain(..grown.iter().copied().fold(judged, usize::min));
         let may_retry = !grown.is_empty() || Instant::now() < deadline;
         run.retain(|submission| !submission.is_accepted && may_retry);
@@ -145,6 +154,11 @@ fn is_for_fee(error: &RpcError) -> bool {
     lacks_only_fee(data.get("refusal").unwrap_or(&data))
 }
 
+fn is_for_fault(error: &RpcError) -> bool {
+    matches!(error.code, Code::NotReady | Code::Database)
+        || data_of(error).get("reason").is_some_and(|reason| reason == STORAGE_FAILED)
+}
+
 fn data_of(error: &RpcError) -> Map<String, Value> {
     error.data.as_ref().and_then(|data| serde_json::from_str(data.get()).ok()).unwrap_or_default()
 }
@@ -161,11 +175,27 @@ impl Submission {
             raw: call.required(0, name)?,
             tx,
             ancestors,
+            alone: None,
             is_verbose,
             is_accepted,
+            lacked_room: false,
             is_in_doubt,
             outcome,
         })
+    }
+
+    fn wrap(&mut self) {
+        let package = json([&self.raw]).expect("hex is plain data");
+        self.method = "submitpackage";
+        self.alone = Some(std::mem::replace(&mut self.raw, package));
+    }
+
+    /// Only `sendrawtransaction` has the node remember a parent, or look for one. Returns whether to try that.
+    fn unwrap_if_refused(&mut self) -> bool {
+        let is_refused = matches!(&self.outcome, Some(Err(error)) if error.code == Code::Verify || is_for_fee(error));
+        let Some(raw) = self.alone.take_if(|_| is_refused) else { return false };
+        (self.method, self.raw) = ("sendrawtransaction", raw);
+        true
     }
 
     /// Makes it a package with its ancestors, if the node may have forgotten them. Returns whether it has. Sent
@@ -178,6 +208,7 @@ impl Submission {
                 std::mem::take(&mut self.ancestors).into_iter().rev().chain(self.tx.clone());
             let hexes = Vec::from_iter(family.map(|tx| tx.bytes().to_lower_hex_string()));
             (self.method, self.raw) = ("submitpackage", json(hexes).expect("hex is plain data"));
+            self.alone = None;
         }
         is_due
     }
@@ -191,8 +222,15 @@ impl Submission {
         self.tx.as_ref()
     }
 
-    /// Keeps it and its ancestors afresh if it lacked only fee, and forgets them if it was accepted.
+    /// Counts it. Keeps it and its ancestors afresh if it lacked only fee, and forgets them if it was accepted.
     fn note_outcome(&self, caller: &Caller) {
+        let result = match &self.outcome {
+            _ if self.is_accepted => "saved",
+            Some(Err(error)) if is_for_fault(error) => "unsaved",
+            _ if self.lacked_room => "unsaved",
+            _ => "refused",
+        };
+        caller.server.broadcasts.with_label_values(&[caller.audience.name(), result]).inc();
         let mut parents = caller.parents.lock();
         match (&self.tx, &self.outcome) {
             (Some(tx), Some(Ok(_))) => parents.forget_ancestors_of(tx),
@@ -227,6 +265,7 @@ impl Submission {
         let Verdict { package_msg, members, refusal } = serde_json::from_str(result.get())
             .map_err(|why| Code::Internal.because(format!("The node's verdict: {why}")))?;
         self.is_accepted = package_msg == "success";
+        self.lacked_room = package_msg == STORAGE_FAILED;
         if let Some(txid) = self.tx.as_ref().map(|tx| tx.txid().to_string())
             && let Some(own) = members.values().find(|member| member.txid == txid)
         {

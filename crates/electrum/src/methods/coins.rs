@@ -109,7 +109,7 @@ async fn fetch(caller: &Caller, script: ScriptHash, history: &[Item]) -> Result<
         for Item { tx_hash, .. } in &items {
             calls.push(("getrawtransaction", (*tx_hash, 0, caller.block_of(*tx_hash).await)));
         }
-        let replies = caller.server.node.batch(calls).await.map_err(node_error)?;
+        let replies = caller.audience.node.batch(calls).await.map_err(node_error)?;
         let add = move || {
             let mut txs = items.iter().zip(replies).rev();
             txs.try_for_each(|(item, reply)| ledger.add(script, item, reply)).map(|()| ledger)

@@ -10,15 +10,15 @@ use crate::harness::*;
 use crate::tools::{self, ferro};
 
 /// Writes `NAME.pem` and `NAME.key`. Without `-CA` in `flags` it is self-signed.
-fn issue(dir: &Path, name: &str, flags: &str) {
+pub fn issue(dir: &Path, name: &str, flags: &str) {
     let words = format!(
         "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name} -keyout {name}.key -out {name}.pem {flags}"
     );
     tools::output(tools::command("openssl").current_dir(dir).args(words.split_whitespace()));
 }
 
-const LOOPBACK: &str = "-addext subjectAltName=IP:127.0.0.1";
-const SIGNED: &str = "-CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE";
+pub const LOOPBACK: &str = "-addext subjectAltName=IP:127.0.0.1";
+pub const SIGNED: &str = "-CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE";
 
 /// A builder that shows `tls.pem`, which `ca.pem` has signed, and logs to `log`.
 fn start() -> Option<Network> {

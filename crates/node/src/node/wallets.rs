@@ -21,6 +21,11 @@ impl Node {
         self.saved.full_quotas(self.clock.now)
     }
 
+    /// Whether the quota would take a stranger's broadcast at the going price.
+    pub fn has_room_for_strangers(&self) -> bool {
+        self.saved.has_room_for_strangers(self.saving_price())
+    }
+
     /// When the last write of saved packages failed, if it did. One that hangs is failing now.
     pub fn save_failed_unix_s(&self) -> Option<u32> {
         self.saved.failed_unix_s(self.clock)

@@ -197,6 +197,12 @@ impl Client {
         Ok(Metrics(String::from_utf8_lossy(&self.page("/metrics").await?).into_owned()))
     }
 
+    /// Whether `/health` is 200, and what it says.
+    pub async fn health(&self) -> Result<(bool, serde_json::Value), CallError> {
+        let response = self.send(self.get("health"), Vec::new()).await?;
+        Ok((response.status().is_success(), serde_json::from_slice(response.body())?))
+    }
+
     /// The body that a `GET` of `path` gives.
     pub async fn page(&self, path: &str) -> Result<Bytes, CallError> {
         Ok(self.send(self.get(path), Vec::new()).await?.into_body())

@@ -7,7 +7,9 @@ use ferro_settings::ConfigError;
 use serde::Deserialize;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::CertificateDer;
-use tokio_rustls::rustls::{Error, ServerConfig};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
+use tokio_rustls::rustls::{Error, RootCertStore, ServerConfig};
 
 use super::pem::{Claims, PemFile};
 use super::provider;
@@ -48,9 +50,18 @@ impl CertificateFiles {
 
     /// Reads them, and goes on following them.
     pub fn load(&self) -> Result<Certificate, ConfigError> {
-        let certificate = Certificate(Renewed::load(self.paths())?);
-        certificate.warnings().for_each(|warning| tracing::warn!("{warning}"));
-        Ok(certificate)
+        Certificate::load(self.paths())
+    }
+
+    /// Fails if [`load_with_clients`](Self::load_with_clients) would.
+    pub fn check_with_clients(&self, authorities: &Path) -> Result<(), ConfigError> {
+        let paths = [self.paths(), vec![authorities.to_owned()]].concat();
+        Identity::from_files(&renewal::read(&paths)?, None).map(drop)
+    }
+
+    /// As [`load`](Self::load), for a server that takes only clients whose certificates those `authorities` have signed.
+    pub fn load_with_clients(&self, authorities: &Path) -> Result<Certificate, ConfigError> {
+        Certificate::load([self.paths(), vec![authorities.to_owned()]].concat())
     }
 
     fn paths(&self) -> Vec<PathBuf> {
@@ -59,6 +70,12 @@ impl CertificateFiles {
 }
 
 impl Certificate {
+    fn load(paths: Vec<PathBuf>) -> Result<Self, ConfigError> {
+        let certificate = Self(Renewed::load(paths)?);
+        certificate.warnings().for_each(|warning| tracing::warn!("{warning}"));
+        Ok(certificate)
+    }
+
     /// For the next connection. Those that are open outlast a renewal.
     pub fn acceptor(&self) -> TlsAcceptor {
         self.0.get().acceptor.clone()
@@ -90,9 +107,12 @@ impl Renewable for Identity {
         let (chain, key) = (files[0].certificates()?, files[1].key()?);
         let claims = Claims::of_chain(&chain)
             .ok_or_else(|| files[0].error("a certificate in it is damaged"))?;
+        let clients = files.get(2).map_or(Ok(WebPkiClientVerifier::no_client_auth()), signed_by)?;
         let config = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain.clone(), key))
+            .and_then(|builder| {
+                builder.with_client_cert_verifier(clients).with_single_cert(chain.clone(), key)
+            })
             .map_err(|error| match error {
                 Error::InconsistentKeys(_) => {
                     files[1].error("this is not the key of the first certificate in `certificate`")
@@ -111,4 +131,13 @@ impl Renewable for Identity {
         let flaw = Chain::of(&chain).and_then(|chain| chain.flaw());
         Ok(Self { acceptor: Arc::new(config).into(), claims, chain, flaw })
     }
+}
+
+fn signed_by(authorities: &PemFile) -> Result<Arc<dyn ClientCertVerifier>, ConfigError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in authorities.certificates()? {
+        roots.add(certificate).map_err(|error| authorities.error(error))?;
+    }
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider());
+    verifier.build().map_err(|error| authorities.error(error))
 }

@@ -127,6 +127,14 @@ impl Calls {
         self.quota.trouble(stats, now)
     }
 
+    pub(super) fn has_room_for_strangers(
+        &self,
+        records: &crate::records::Records,
+        price: ferro_pool::FeeRate,
+    ) -> bool {
+        self.quota.has_room_for_strangers(records, price)
+    }
+
     fn pairing(&mut self, submitter: Submitter) -> &mut Pairing {
         &mut self.pairings[submitter as usize]
     }

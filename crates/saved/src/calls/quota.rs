@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferro_pool::FeeRate;
 use ferro_wire::Moment;
 
 use super::draft::{Admission, PendingRecord, Then};
@@ -67,6 +68,15 @@ impl Quota {
         let refuses = |kind| self.check_new(kind, bytes, stats).is_err();
         (refuses(RecordKind::Package).then_some("saved packages fill their quota"))
             .or(refuses(RecordKind::Payment).then_some("payments fill their share of the quota"))
+    }
+
+    /// Whether a stranger's usual record would fit, if it paid `price`.
+    pub fn has_room_for_strangers(&self, records: &Records, price: FeeRate) -> bool {
+        let fits = |used_bytes: u64, quotas| {
+            used_bytes + USUAL_RECORD_BYTES <= self.stranger_bytes.saturating_mul(quotas)
+        };
+        fits(records.catalog.stranger_bytes_paying(price.into()), 1)
+            && fits(records.stats().stranger_bytes, STRANGER_QUOTAS)
     }
 
     /// Hands back a draft that fits. A stranger's that does not is still sent, if it pays the going price.

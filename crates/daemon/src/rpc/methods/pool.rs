@@ -31,7 +31,8 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{loaded, size, bytes, usage, total_fee, maxmempool, mempoolminfee, minrelaytxfee, \
                  incrementalrelayfee, unbroadcastcount, fullrbf, permitbaremultisig, \
                  maxdatacarriersize, limitclustercount, limitclustersize, optimal, floor, \
-                 goingprice, pricereports, blockprice}`.",
+                 goingprice, pricereports, blockprice, strangersfit}`. `strangersfit` is whether their quota has \
+                 room for a broadcast at the going price.",
         plan: |_| Ok(Plan::read(getmempoolinfo)),
     },
     Method {
@@ -112,6 +113,7 @@ fn getmempoolinfo(node: &Node) -> Outcome {
         goingprice: Coins,
         pricereports: usize,
         blockprice: Coins,
+        strangersfit: bool,
     }
     let pool = node.pool();
     let (totals, limits) = (pool.totals(), pool.limits());
@@ -139,6 +141,7 @@ fn getmempoolinfo(node: &Node) -> Outcome {
         goingprice: Coins::at_least_per_kvb(node.going_price()),
         pricereports: node.report_count(),
         blockprice: Coins::at_least_per_kvb(node.recent_block_price()),
+        strangersfit: node.has_room_for_strangers(),
     })
 }
 

@@ -5,6 +5,8 @@ mod genesis;
 mod limits;
 mod long_replies;
 mod model;
+mod operating;
+mod private;
 mod protocol;
 
 use std::collections::VecDeque;
@@ -76,15 +78,7 @@ impl Server {
     }
 
     pub fn connect(&self) -> Wallet {
-        let mut stream = None;
-        until("the server", || {
-            stream = TcpStream::connect(self.address).ok();
-            stream.is_some()
-        });
-        let stream = stream.unwrap();
-        stream.set_read_timeout(Some(PATIENCE)).unwrap();
-        stream.set_nodelay(true).unwrap();
-        Wallet { stream: BufReader::new(stream), notifications: VecDeque::new() }
+        Wallet::connect(self.address)
     }
 }
 
@@ -101,6 +95,18 @@ pub struct Wallet {
 }
 
 impl Wallet {
+    fn connect(address: SocketAddr) -> Self {
+        let mut stream = None;
+        until("the server", || {
+            stream = TcpStream::connect(address).ok();
+            stream.is_some()
+        });
+        let stream = stream.unwrap();
+        stream.set_read_timeout(Some(PATIENCE)).unwrap();
+        stream.set_nodelay(true).unwrap();
+        Self { stream: BufReader::new(stream), notifications: VecDeque::new() }
+    }
+
     fn send(&mut self, line: impl std::fmt::Display) {
         _ = self.stream.get_mut().write_all(format!("{line}\n").as_bytes());
     }
