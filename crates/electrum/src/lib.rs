@@ -10,6 +10,7 @@ mod audience;
 mod clients;
 mod config;
 mod connection;
+mod fate;
 mod follower;
 mod freshness;
 mod index;
@@ -23,6 +24,7 @@ mod output;
 mod parents;
 mod server;
 mod session;
+mod spends;
 mod stocktaking;
 mod subscriptions;
 

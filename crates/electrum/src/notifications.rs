@@ -5,8 +5,9 @@ use ferro_rpc::error::RpcError;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use crate::fate::Fate;
 use crate::freshness::Tip;
-use crate::index::{ReadError, ScriptKey, Status};
+use crate::index::{Chain, ReadError, ScriptKey, Serial, Status};
 use crate::lanes::Lane;
 use crate::output::Part;
 use crate::session::{Followed, Session};
@@ -44,18 +45,55 @@ impl Session<'_> {
         self.caller.client.give_way(Lane::Notify).await;
         let (index, mut out) = (&self.caller.server.index, Vec::new());
         for (key, quiet_until) in changes {
+            if self.outputs_of(key).next().is_some() {
+                Box::pin(self.news_of_outputs(key, &mut out)).await?;
+            }
             let Some(Followed { status: old, .. }) = self.scripts.get(&key) else { continue };
             let status = match old.updated_at_once(index, key, quiet_until, ITEMS_AT_ONCE) {
                 Some(status) => self.within_limit(status)?,
                 None => self.status_in(Lane::Reread, key).await?,
             };
             let followed = self.scripts.get_mut(&key).expect("only this session removes it");
-            if std::mem::replace(&mut followed.status, status).digest != followed.status.digest {
-                let params = (followed.script, followed.status.digest);
+            let old = std::mem::replace(&mut followed.status, status);
+            let (digest, is_new_style) = (followed.status.digest, followed.is_by_whole_script);
+            let params = (followed.script, digest);
+            if !is_new_style && old.digest != digest {
                 notify(&mut out, "blockchain.scripthash.subscribe", params);
+            } else if is_new_style
+                && (old.digest != digest || (digest.is_some() && self.is_undone(old.tip).await))
+            {
+                notify(&mut out, "blockchain.scriptpubkey.subscribe", params);
             }
         }
         Ok(out)
+    }
+
+    async fn news_of_outputs(&mut self, key: ScriptKey, out: &mut Vec<u8>) -> Result<(), RpcError> {
+        let mut charge = self.caller.client.charge(0);
+        for outpoint in Vec::from_iter(self.outputs_of(key)) {
+            let output = (key, outpoint);
+            let old = self.outputs[&output].told;
+            let new = self.caller.find_fate(output, old.fate, Lane::Reread).await?;
+            self.outputs.entry(output).and_modify(|followed| followed.told = new);
+            if old.fate != new.fate
+                || (new.fate != Fate::default() && self.is_undone(old.tip).await)
+            {
+                notify(
+                    out,
+                    "blockchain.outpoint.subscribe",
+                    (outpoint.txid, outpoint.vout, new.fate),
+                );
+                charge.set(out.capacity());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a reorganization has undone `tip`. A transaction may then be in another block at the same height, which
+    /// no status shows. From version 1.7 its subscribers must hear of that.
+    async fn is_undone(&self, tip: Option<Serial>) -> bool {
+        let is_undone = move |chain: &Chain| tip.is_some_and(|tip| chain.height_of(tip).is_none());
+        self.caller.in_lane(Lane::Reread, move |index| is_undone(&index.chain())).await
     }
 
     /// The present status of a script, which takes a turn in `lane` if it is short.

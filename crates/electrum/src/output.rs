@@ -14,8 +14,8 @@ pub enum Part {
     Text(Vec<u8>),
     /// One copy serves all connections.
     Shared(&'static str),
-    /// The start of a history's list, and the rest of it.
-    History(Vec<u8>, Box<History>),
+    /// The start of a history's list, the rest of it, and what follows the list.
+    History(Vec<u8>, Box<History>, &'static str),
 }
 
 /// One page of a history.
@@ -47,7 +47,7 @@ impl Page {
             return Part::Text(self.json);
         }
         self.json.pop();
-        Part::History(self.json, self.rest.into())
+        Part::History(self.json, self.rest.into(), "")
     }
 
     async fn following(caller: &Caller, rest: History) -> Result<Self, RpcError> {
@@ -58,12 +58,23 @@ impl Page {
 }
 
 impl Part {
+    /// An object that has it as its only field.
+    pub fn into_field(self, name: &str) -> Self {
+        let open =
+            |value: &[u8], end: &[u8]| [b"{\"", name.as_bytes(), b"\":", value, end].concat();
+        match self {
+            Self::Text(text) => Self::Text(open(&text, b"}")),
+            Self::Shared(text) => Self::Text(open(text.as_bytes(), b"}")),
+            Self::History(start, rest, _) => Self::History(open(&start, b""), rest, "}"),
+        }
+    }
+
     /// The memory that it takes of its own.
     pub fn held_bytes(&self) -> usize {
         match self {
             Self::Text(text) => text.capacity(),
             Self::Shared(_) => 0,
-            Self::History(start, rest) => start.capacity() + rest.held_bytes(),
+            Self::History(start, rest, _) => start.capacity() + rest.held_bytes(),
         }
     }
 
@@ -82,11 +93,16 @@ impl Part {
             match self {
                 Self::Text(text) => return output.write_all(&text).await,
                 Self::Shared(text) => return output.write_all(text.as_bytes()).await,
-                Self::History(start, rest) => {
+                Self::History(start, rest, end) => {
                     output.write_all(&start).await?;
                     drop(start);
                     let page = Box::pin(Page::following(caller, *rest)).await;
                     self = page.map_err(io::Error::other)?.show(caller);
+                    match &mut self {
+                        Self::History(.., later_end) => *later_end = end,
+                        Self::Text(text) => text.extend_from_slice(end.as_bytes()),
+                        Self::Shared(_) => unreachable!("a page is no shared text"),
+                    }
                 }
             }
         }

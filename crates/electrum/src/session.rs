@@ -1,8 +1,10 @@
 //! One client's state, and its ways to the index and the node.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use bitcoin::OutPoint;
+use bitcoin::hashes::Hash;
 use ferro_rpc::client::CallError;
 use ferro_rpc::error::{Code, RpcError};
 use parking_lot::Mutex;
@@ -13,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::audience::Audience;
 use crate::clients::{Charge, Client};
+use crate::fate::Finding;
 use crate::freshness::Tip;
 use crate::index::{Index, ReadError, ScriptHash, ScriptKey, Status, UNLIMITED};
 use crate::lanes::Lane;
@@ -23,6 +26,8 @@ use crate::subscriptions::Inbox;
 
 /// A read of more transactions or headers than this is a long one. These take under a millisecond.
 pub const SHORT_READ_ITEMS: usize = 128;
+/// About what a subscription takes, in the session and in the server's table.
+pub const SUBSCRIPTION_BYTES: usize = 512;
 
 /// What all parts of a connection share.
 pub struct Caller {
@@ -48,13 +53,23 @@ pub struct Session<'a> {
     /// Whether that tip is in the reply that is being put together.
     pub is_tip_in_reply: bool,
     pub scripts: HashMap<ScriptKey, Followed>,
+    pub outputs: BTreeMap<(ScriptKey, OutPoint), FollowedOutput>,
+    pub scripts_of_outputs: HashMap<OutPoint, ScriptKey>,
     pub inbox: Arc<Inbox>,
 }
 
 /// A subscription to a script.
 pub struct Followed {
     pub script: ScriptHash,
+    /// Whether the client has used version 1.7's method, whose notifications have its name.
+    pub is_by_whole_script: bool,
     pub status: Status,
+    pub _charge: Charge,
+}
+
+/// A subscription to an output.
+pub struct FollowedOutput {
+    pub told: Finding,
     pub _charge: Charge,
 }
 
@@ -68,7 +83,30 @@ impl<'a> Session<'a> {
             tip: None,
             is_tip_in_reply: false,
             scripts,
+            outputs: BTreeMap::new(),
+            scripts_of_outputs: HashMap::new(),
             inbox,
+        }
+    }
+
+    /// Fails if it may follow nothing more.
+    pub fn require_room(&self) -> Result<(), RpcError> {
+        let limit = self.caller.server.limits.subscriptions;
+        let full =
+            || Code::Misc.because(format!("A connection may follow at most {limit} scripts"));
+        (self.scripts.len() + self.outputs.len() < limit).then_some(()).ok_or_else(full)
+    }
+
+    /// The followed outputs that pay `script`.
+    pub fn outputs_of(&self, script: ScriptKey) -> impl Iterator<Item = OutPoint> {
+        let later = self.outputs.range((script, OutPoint::new(Hash::all_zeros(), 0))..);
+        later.map_while(move |((paid, outpoint), _)| (*paid == script).then_some(*outpoint))
+    }
+
+    /// Stops the news of `script`, unless it or one of its outputs is followed.
+    pub fn release(&self, script: ScriptKey) {
+        if !self.scripts.contains_key(&script) && self.outputs_of(script).next().is_none() {
+            self.caller.server.subscriptions.remove(script, &self.inbox);
         }
     }
 }
@@ -76,7 +114,8 @@ impl<'a> Session<'a> {
 impl Drop for Session<'_> {
     fn drop(&mut self) {
         let subscriptions = &self.caller.server.subscriptions;
-        self.scripts.keys().for_each(|script| subscriptions.remove(*script, &self.inbox));
+        let scripts = self.scripts.keys().chain(self.scripts_of_outputs.values());
+        scripts.for_each(|script| subscriptions.remove(*script, &self.inbox));
         subscriptions.remove_tip(&self.inbox);
     }
 }

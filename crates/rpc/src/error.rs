@@ -98,6 +98,8 @@ pub enum Code {
     NotReady = -28,
     NodeNotConnected = -29,
     InvalidSubnet = -30,
+    /// The Electrum protocol's, from its version 1.7.
+    HistoryTooLarge = 10_001,
 }
 
 impl Code {

@@ -101,6 +101,11 @@ impl Index {
 }
 
 impl History {
+    /// The tip of its moment.
+    pub fn tip(&self) -> Option<Serial> {
+        self.chain.tip()
+    }
+
     pub fn is_over(&self) -> bool {
         self.unlisted.is_none()
             && self.blocks.is_empty()

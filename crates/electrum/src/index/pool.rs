@@ -1,6 +1,6 @@
 //! The index of the node's pool, in memory. The node's own cap bounds it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -12,11 +12,14 @@ use smallvec::SmallVec;
 
 use super::key::{Salt, ScriptKey};
 
+/// How many `mempool.recent` gives.
+const RECENT_TXS: usize = 10;
+
 /// A pooled transaction.
 pub struct Pooled {
     pub txid: Txid,
     pub fee_sat: u64,
-    vsize: u32,
+    pub vsize: u32,
     pub parents: SmallVec<[Txid; 1]>,
     /// Each of its scripts, once.
     pub scripts: SmallVec<[ScriptKey; 4]>,
@@ -42,6 +45,8 @@ impl Pooled {
 pub struct Pool {
     by_txid: HashMap<Txid, Arc<Pooled>, KeyedHasher>,
     by_script: HashMap<ScriptKey, SmallVec<[Arc<Pooled>; 2]>, KeyedHasher>,
+    /// The last that were added, although they may have gone.
+    latest: VecDeque<Txid>,
 }
 
 impl Pool {
@@ -49,6 +54,7 @@ impl Pool {
         Self {
             by_txid: HashMap::with_hasher(hasher.clone()),
             by_script: HashMap::with_hasher(hasher),
+            latest: VecDeque::new(),
         }
     }
 
@@ -79,8 +85,18 @@ impl Pool {
         self.by_txid.values().cloned().collect()
     }
 
+    /// The last to arrive, and others in place of those that have gone.
+    pub fn recent(&self) -> impl Iterator<Item = &Pooled> {
+        let others = self.by_txid.values().filter(|tx| !self.latest.contains(&tx.txid));
+        let latest = self.latest.iter().filter_map(|txid| self.by_txid.get(txid));
+        latest.chain(others).take(RECENT_TXS).map(|tx| &**tx)
+    }
+
     /// Adds a transaction that it lacks.
     pub fn add(&mut self, tx: Arc<Pooled>) {
+        self.latest.retain(|txid| *txid != tx.txid);
+        self.latest.truncate(RECENT_TXS - 1);
+        self.latest.push_front(tx.txid);
         for script in &tx.scripts {
             self.by_script.entry(*script).or_default().push(tx.clone());
         }

@@ -20,7 +20,8 @@ pub struct Status {
     pub count: usize,
     confirmed: Sha256,
     confirmed_count: usize,
-    tip: Option<Serial>,
+    /// The tip when it was worked out.
+    pub tip: Option<Serial>,
 }
 
 /// A status that is being brought up to date.

@@ -62,9 +62,14 @@ impl Call {
 
     /// Whether its answer must include what its connection has broadcast before.
     pub fn shows_broadcasts(&self) -> bool {
-        ["blockchain.scripthash.", "blockchain.transaction.", "mempool.get_fee_histogram"]
-            .iter()
-            .any(|start| self.method.starts_with(start))
+        let chain = ["blockchain.script", "blockchain.outpoint.", "blockchain.transaction."];
+        let mut starts = chain.iter().chain(&["mempool.get_fee_histogram", "mempool.recent"]);
+        starts.any(|start| self.method.starts_with(start))
+    }
+
+    /// Whether it names a script in full, as from version 1.7, and not by its hash.
+    pub fn has_whole_script(&self) -> bool {
+        self.method.starts_with("blockchain.scriptpubkey.")
     }
 
     /// An argument that is false by default. Clients of other servers send 0 and 1 too.

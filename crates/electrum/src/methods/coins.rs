@@ -4,9 +4,7 @@
 
 use std::collections::HashMap;
 
-use bitcoin::hex::FromHex;
 use bitcoin::{OutPoint, Txid};
-use ferro_chain::Tx;
 use ferro_rpc::client::Reply;
 use ferro_rpc::error::{Code, RpcError};
 use serde::Serialize;
@@ -16,10 +14,9 @@ use super::call::{Call, Outcome, json};
 use super::scripts::script_of;
 use crate::index::{Index, Item, ReadError, ScriptHash};
 use crate::lanes::Lane;
-use crate::session::{Caller, SHORT_READ_ITEMS, node_error};
+use crate::session::{Caller, SHORT_READ_ITEMS};
+use crate::spends::{TXS_AT_ONCE, tx_in};
 
-/// So many are fetched in one request, of at most 13 MB. A history of more takes the lane of long fetches.
-const TXS_AT_ONCE: usize = 16;
 /// Stops a history of huge transactions from keeping the node busy. 100,000 ordinary ones take 40 MB.
 const MAX_HISTORY_BYTES: usize = 128 << 20;
 /// Keeps the reply to about 20 MB.
@@ -105,11 +102,7 @@ async fn fetch(caller: &Caller, script: ScriptHash, history: &[Item]) -> Result<
     let (_turn, mut ledger) = (caller.client.enter(lane).await, Ledger::default());
     // The pool's come first, since only they can be gone by the time that they are asked for.
     for items in history.rchunks(TXS_AT_ONCE).map(<[Item]>::to_vec) {
-        let mut calls = Vec::new();
-        for Item { tx_hash, .. } in &items {
-            calls.push(("getrawtransaction", (*tx_hash, 0, caller.block_of(*tx_hash).await)));
-        }
-        let replies = caller.audience.node.batch(calls).await.map_err(node_error)?;
+        let replies = caller.fetch_txs(&items).await?;
         let add = move || {
             let mut txs = items.iter().zip(replies).rev();
             txs.try_for_each(|(item, reply)| ledger.add(script, item, reply)).map(|()| ledger)
@@ -124,9 +117,7 @@ async fn fetch(caller: &Caller, script: ScriptHash, history: &[Item]) -> Result<
 impl Ledger {
     /// Adds a transaction, with its outputs backwards.
     fn add(&mut self, script: ScriptHash, item: &Item, reply: Reply) -> Result<(), RpcError> {
-        let hex: String = reply.parse().map_err(node_error)?;
-        let tx = Vec::from_hex(&hex).ok().and_then(|bytes| Tx::decode(&bytes).ok());
-        let tx = tx.ok_or_else(|| Code::Internal.because("The node sent no transaction"))?;
+        let tx = tx_in(reply)?;
         let (tx_hash, height, first) = (item.tx_hash, item.height.max(0), self.coins.len());
         for (tx_pos, output) in (0..).zip(tx.outputs()) {
             if !output.is_unspendable() && ScriptHash::of(output.script) == script {

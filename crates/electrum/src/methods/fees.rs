@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use ferro_rpc::error::RpcError;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use serde_json::value::RawValue;
 use tokio::time::Instant;
 
 use super::call::{Call, Outcome, json};
-use crate::index;
+use crate::index::{self, Pooled};
 use crate::lanes::Lane;
 use crate::session::Caller;
 
@@ -36,6 +37,14 @@ pub async fn estimate(caller: &Caller, call: &Call) -> Outcome {
     let blocks = call.required::<u32>(0, "number")?.clamp(1, MAX_TARGET_BLOCKS);
     let mode: Option<String> = call.optional(1, "mode")?;
     Ok(caller.fetch::<Estimate>("estimatesmartfee", (blocks, mode)).await?.feerate)
+}
+
+pub async fn recent(caller: &Caller) -> Outcome {
+    let read = |index: &index::Index, _| {
+        let show = |tx: &Pooled| json!({"txid": tx.txid, "fee": tx.fee_sat, "vsize": tx.vsize});
+        Ok(Vec::from_iter(index.view().pool.recent().map(show)))
+    };
+    json(caller.read(1, read).await?)
 }
 
 pub async fn histogram(caller: &Caller) -> Outcome {

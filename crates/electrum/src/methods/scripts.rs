@@ -2,20 +2,21 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use ferro_rpc::error::{Code, RpcError};
+use bitcoin::ScriptBuf;
+use ferro_rpc::error::RpcError;
 
 use super::call::{Call, Outcome, json};
 use crate::index::{History, Index, ReadError, ScriptHash, ScriptKey};
 use crate::lanes::Lane;
 use crate::output::{Page, Part};
-use crate::session::{Caller, Followed, Session};
-
-/// About what a subscription takes, in the session and in the server's table.
-const SUBSCRIPTION_BYTES: usize = 512;
+use crate::session::{Caller, Followed, SUBSCRIPTION_BYTES, Session};
 
 /// The script that a call is about.
 pub fn script_of(caller: &Caller, call: &Call) -> Result<(ScriptHash, ScriptKey), RpcError> {
-    let script = call.required(0, "scripthash")?;
+    let script = match call.has_whole_script() {
+        true => ScriptHash::of(call.required::<ScriptBuf>(0, "scriptpubkey")?.as_bytes()),
+        false => call.required(0, "scripthash")?,
+    };
     Ok((script, caller.server.index.store.salt.key(script)))
 }
 
@@ -32,15 +33,17 @@ pub async fn history(
 
 pub async fn subscribe(session: &mut Session<'_>, call: &Call) -> Outcome {
     let Caller { server, client, .. } = session.caller;
-    let ((script, key), limit) = (script_of(session.caller, call)?, server.limits.subscriptions);
+    let (script, key) = script_of(session.caller, call)?;
     session.caller.fresh_tip().await?;
     let is_new = !session.scripts.contains_key(&key);
-    if is_new && session.scripts.len() >= limit {
-        return Err(Code::Misc.because(format!("A connection may follow at most {limit} scripts")));
+    if is_new {
+        session.require_room()?;
     }
     // It is listed before it is read, so that no change falls between the two.
     let _charge = client.charge(SUBSCRIPTION_BYTES);
-    session.scripts.entry(key).or_insert(Followed { script, status: Default::default(), _charge });
+    let is_by_whole_script = call.has_whole_script();
+    let followed = Followed { script, is_by_whole_script, status: Default::default(), _charge };
+    session.scripts.entry(key).or_insert(followed).is_by_whole_script = is_by_whole_script;
     server.subscriptions.add(key, &session.inbox);
     match session.status_in(Lane::ShortRead, key).await {
         Ok(status) => {
@@ -63,6 +66,7 @@ pub fn unsubscribe(session: &mut Session, call: &Call) -> Outcome {
 }
 
 fn forget(session: &mut Session, key: ScriptKey) -> bool {
-    session.caller.server.subscriptions.remove(key, &session.inbox);
-    session.scripts.remove(&key).is_some()
+    let was_followed = session.scripts.remove(&key).is_some();
+    session.release(key);
+    was_followed
 }

@@ -42,6 +42,16 @@ fn a_history_of_any_length_is_given_whole_and_can_be_followed() {
     let batch = wallet.read().unwrap();
     assert!(batch[0]["result"].as_array() == Some(&items) && batch[1]["id"] == 2);
     assert_eq!(wallet.read().unwrap()["result"], id(&tx));
+
+    let whole = busy.to_lower_hex_string();
+    let reply = wallet.call("blockchain.scriptpubkey.get_history", json!([whole]));
+    assert!(reply["history"].as_array() == Some(&items));
+    let spender = TxBuilder::new([Utxo::of(&pooled, 0)]).key(0, [1; 33]).fee_sat(500).build();
+    wallet.call(BROADCAST, json!([hex(&spender)]));
+    assert_eq!(
+        wallet.call("blockchain.outpoint.get_status", json!([id(&pooled), 0, whole])),
+        json!({"funder_height": 0, "spender_txhash": id(&spender), "spender_height": -1})
+    );
 }
 
 #[test]

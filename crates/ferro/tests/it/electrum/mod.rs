@@ -8,6 +8,7 @@ mod model;
 mod operating;
 mod private;
 mod protocol;
+mod version_1_7;
 
 use std::collections::VecDeque;
 use std::fs;
@@ -18,6 +19,7 @@ use std::process::{Child, Command, Stdio};
 use bitcoin::hex::DisplayHex;
 use ferro_chain::Script;
 use ferro_chain::hashing::sha256;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -68,6 +70,10 @@ impl Server {
 
     fn kill(&mut self) {
         self.process.take().map(|mut process| process.kill().and_then(|()| process.wait()));
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(self.process.as_ref().unwrap()), signal).unwrap();
     }
 
     fn restart(&mut self) {

@@ -21,7 +21,8 @@ fn each_version_gets_its_own_headers_with_a_checkpoints_proof() {
     for (offer, agreed, list, value) in [
         (json!("1.4"), "1.4", "hex", json!(joined)),
         (json!(["1.2", "1.4.2"]), "1.4.2", "hex", json!(joined)),
-        (json!(["1.4", "1.7"]), "1.6", "headers", json!(headers[3..])),
+        (json!(["1.4", "1.6.9"]), "1.6", "headers", json!(headers[3..])),
+        (json!(["1.4", "1.8"]), "1.7", "headers", json!(headers[3..])),
     ] {
         let mut wallet = server.connect();
         assert_eq!(wallet.call("server.version", json!(["test", offer, "extra"]))[1], agreed);
