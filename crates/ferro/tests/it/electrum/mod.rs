@@ -9,6 +9,7 @@ mod operating;
 mod private;
 mod protocol;
 mod version_1_7;
+mod wallet;
 
 use std::collections::VecDeque;
 use std::fs;
