@@ -29,7 +29,7 @@ and after a failure one for its partner's.
 | What if ferro is down? | Every call waits. | An error kills `lightningd`. A failed broadcast frees coins that may be spent, and costs a commitment its child. |
 | What does the hook wait for? | One write to redb | The sketch asked `lightningd` for the channel and called ferro twice, and lost the penalty if ferro was down. |
 | Under which output is a penalty armed? | The channel's, as it is when the queue is worked off. During a splice, none. | The hook does not say. Under the old output, a penalty of the splice would end 144 blocks after that confirmed. |
-| When is a channel disarmed? | When `listclosedchannels` has it, which is 100 blocks after its last output is settled | At `ONCHAIN` a reorganization could still let a cheat in. A notification is lost in a crash. |
+| When is a channel disarmed? | When `listclosedchannels` has it and no open channel has its id, which is 100 blocks after its last output is settled | At `ONCHAIN` a reorganization could still let a cheat in. A notification is lost in a crash. |
 | How is it started? | `ferro` itself is the plugin, which it knows by `LIGHTNINGD_PLUGIN`. | `lightningd` gives a plugin no arguments, so a subcommand would need a wrapper script. |
 
 `cln-plugin` brings six small crates. It also turns on colours and the `log` bridge in `tracing-subscriber`, so the node's logs now leave both out by name. Its sister `cln-rpc` has a model of every method, and we need two calls.

@@ -163,6 +163,11 @@ async fn end_closed_channels(backend: &Backend) -> anyhow::Result<()> {
     let mut fundings: HashSet<_> = closed.iter().filter_map(|channel| channel.funding()).collect();
     for channel_id in closed.iter().filter_map(|channel| channel.channel_id.as_ref()) {
         let Some(channel) = backend.store.get(CHANNELS, channel_id)? else { continue };
+        // A partner chooses the id of a channel that it opens, and may have used it before.
+        if backend.lightningd.channel(channel_id).await?.is_some() {
+            fundings.retain(|funding| !channel.fundings.contains(funding));
+            continue;
+        }
         disarm(backend, &channel).await?;
         backend.store.write(|tables| {
             channel.fundings.iter().try_for_each(|funding| tables.remove(UNWATCHED, funding))?;

@@ -44,9 +44,14 @@ impl Lightningd {
     ///
     /// During a splice there is none: the revoked commitment may spend the output before it or after it.
     pub async fn funding(&self, channel_id: &str) -> anyhow::Result<Option<OutPoint>> {
+        let channel = self.channel(channel_id).await?;
+        Ok(channel.filter(|channel| channel.inflight.is_empty()).and_then(|it| it.funding()))
+    }
+
+    /// `None` once it has let go of the channel.
+    pub async fn channel(&self, channel_id: &str) -> anyhow::Result<Option<Listed>> {
         let params = json!({"channel_id": channel_id});
-        let channels = self.list("listpeerchannels", params, "channels").await?;
-        Ok(channels.first().filter(|channel| channel.inflight.is_empty()).and_then(Listed::funding))
+        Ok(self.list("listpeerchannels", params, "channels").await?.pop())
     }
 
     /// The channels that it has let go of, because all their outputs were settled 100 blocks ago.

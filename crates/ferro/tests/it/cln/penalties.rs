@@ -133,6 +133,21 @@ fn a_penalty_of_a_splice_outlives_the_old_funding_output_and_ends_with_the_chann
 }
 
 #[test]
+fn a_closed_channel_does_not_disarm_an_open_one_with_its_id() {
+    let network = Network::solo();
+    let mut lightningd = StandIn::new(options(&network[0].entry));
+    lightningd.list(&[channel(0), channel(1)], &[]);
+    lightningd.start().unwrap();
+    for coin in 0..2 {
+        lightningd.call("commitment_revocation", revocation(coin, 0));
+    }
+    until("the queue to empty", || lightningd.status()["armed"] == 2);
+    lightningd.list(&[channel(0)], &[channel(0), channel(1)]);
+    until("the second to end", || !is_armed(&network[0], &penalty(1, 0)));
+    assert!(is_armed(&network[0], &penalty(0, 0)));
+}
+
+#[test]
 fn a_failing_disk_keeps_a_penalty_queued_and_a_hopeless_one_holds_up_no_other() {
     let network = Network::solo();
     let node = &network[0];
