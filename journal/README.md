@@ -163,6 +163,9 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [`ferro status`](status.md) | The server gathers the figures in one method, and the disk's days come from the latest blocks. |
 | [Dashboard](dashboard.md) | It has routes of its own that do bounded work in a turn, instead of using the RPC. |
 | [The Electrum server](electrum.md) | One moment of chain and pool or an error, turns by address, and subscribers told from memory. |
+| [Running an Electrum server](electrum-operating.md) | The operator's wallets have a listener with its own limits and role, and health is asked of the node. |
+| [Electrum 1.7](electrum-outpoints.md) | An output is followed through its script, so the index has no new rows. |
+| [The commit in a version](version.md) | Only the last crate knows it, and tells the others as it starts. |
 | [The Electrum index](electrum-index.md) | fjall, a sorted table for each block, and rows that bear a block's serial, so that a reorganization deletes nothing. |
 | [Core Lightning](core-lightning.md) | A commitment that lacks only fee is called a success, and a penalty is on disk before its hook returns. |
 | [One fee cap](fee-cap.md) | It is on the fee that no conflict explains, and gives way if half of that would be too little. |

@@ -65,9 +65,8 @@ Two seeds of the hostile simulation gave the same rescue times with and without 
 - The two p99 goals are met only on a quiet machine. On an overloaded one even a ping misses 2 ms. Of the server's own waits, the longest is the view's lock, which a full block holds for 0.1 to 0.4 s
   while it takes its transactions out of the pool. Marking them beforehand, in slices, would shorten that. Proofs and headers do not need that lock at all.
 - A block is hashed, sorted and written on one thread. Hashing its pages on others would take about a third off.
-- Clients behind one proxy or one NAT share an address, and so its turns. Beside 5,000 connections of junk from its own address, a broadcast took 0.3 to 0.6 s.
+- Clients behind one NAT, or [a proxy that does not name them](electrum-operating.md), share an address, and so its turns. Beside 5,000 connections of junk from its own address, a broadcast took 0.3 to 0.6 s.
 - After all those floods in a row the process had peaked at 1.6 GiB, with 1 GiB allowed to clients. We did not find out how much of the rest was freed memory that the allocator kept.
 - A package that the node has saved but cannot pool is in no history until it confirms.
 - One run of the ldk-node tests hung as it dropped a stopped node. A thread of electrum-client 0.24 was asleep, with the server's reply unread in its socket, just after a broadcast had shared that connection.
   The tests no longer drop their nodes. We have not shown whether a broadcast's overtaking makes that race likelier.
-- The server has no metrics, and reads its certificate only at a start.
