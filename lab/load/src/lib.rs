@@ -312,6 +312,8 @@ struct Node {
     host: String,
     /// Its process, if that is on this machine.
     process: Option<Process>,
+    /// Whether it is known to be in a group, of which only the leader takes calls.
+    is_in_group: bool,
     running: watch::Sender<bool>,
     tip: watch::Sender<Option<BlockHash>>,
     calls: Semaphore,
@@ -325,6 +327,7 @@ impl Node {
             client: entry.client()?,
             host: host.trim_matches(['[', ']']).to_owned(),
             process: Process::find(entry),
+            is_in_group: false,
             running: watch::Sender::new(true),
             tip: watch::Sender::new(None),
             calls: Semaphore::new(MAX_CALLS_PER_NODE),
@@ -407,8 +410,7 @@ async fn show_progress(run: Arc<Run>) {
 mod tests {
     use super::*;
 
-    #[test]
-    fn calls_that_wait_for_a_node_are_woken_only_by_news_of_it() {
+    fn node() -> Node {
         let entry = NodeEntry {
             name: "relay".into(),
             builder: false,
@@ -418,7 +420,21 @@ mod tests {
             datadir: PathBuf::new(),
             command: Vec::new(),
         };
-        let node = Node::new(&entry).unwrap();
+        Node::new(&entry).unwrap()
+    }
+
+    #[test]
+    fn a_wallet_whose_node_stops_passes_over_a_groups_member() {
+        let nodes = [node(), Node { is_in_group: true, ..node() }, node()];
+        nodes[0].set_running(false);
+        assert_eq!(sender::running_node(&nodes, 0), 2);
+        nodes[2].set_running(false);
+        assert_eq!(sender::running_node(&nodes, 0), 0);
+    }
+
+    #[test]
+    fn calls_that_wait_for_a_node_are_woken_only_by_news_of_it() {
+        let node = node();
         let call = node.running.subscribe();
         assert!(!node.set_running(true) && !call.has_changed().unwrap());
         assert!(node.set_running(false) && call.has_changed().unwrap());

@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
-use super::Run;
+use super::{Node, Run};
 
 /// How often the wallet of a timed package checks that its node is still there.
 pub(super) const WALLET_PATIENCE: Duration = Duration::from_millis(200);
@@ -67,7 +67,7 @@ async fn see_through(run: Arc<Run>, submission: Submission) {
     if submission.eligible {
         run.watchlist().watch(&submission);
     }
-    let mut node = running_node(&run, submission.entry_node);
+    let mut node = running_node(&run.nodes, submission.entry_node);
     // A restart can be over between two of the wallet's looks, so it asks what has changed.
     let mut liveness = run.nodes[node].running.subscribe();
     let mut answer = submit(&run, node, &submission, false).await;
@@ -85,17 +85,18 @@ async fn see_through(run: Arc<Run>, submission: Submission) {
         sleep(WALLET_PATIENCE).await;
         let is_unsaved = answer.is_inconclusive() || matches!(answer, Answer::Refused(_));
         if is_unsaved || liveness.has_changed().unwrap_or(true) {
-            node = running_node(&run, node);
+            node = running_node(&run.nodes, node);
             liveness = run.nodes[node].running.subscribe();
             answer = submit(&run, node, &submission, true).await;
         }
     }
 }
 
-/// `wanted` if it runs, or else the next node that does.
-pub(super) fn running_node(run: &Run, wanted: usize) -> usize {
-    let mut nodes = (wanted..run.nodes.len()).chain((0..wanted).rev());
-    nodes.find(|node| run.nodes[*node].is_running()).unwrap_or(wanted)
+/// `wanted` if it runs, or else the next node that does, and is in no group.
+pub(super) fn running_node(nodes: &[Node], wanted: usize) -> usize {
+    let others = (wanted + 1..nodes.len()).chain((0..wanted).rev());
+    let mut choices = [wanted].into_iter().chain(others.filter(|node| !nodes[*node].is_in_group));
+    choices.find(|node| nodes[*node].is_running()).unwrap_or(wanted)
 }
 
 async fn submit(run: &Run, node: usize, submission: &Submission, is_retry: bool) -> Answer {

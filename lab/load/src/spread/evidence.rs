@@ -89,9 +89,13 @@ impl<'a> Evidence<'a> {
 impl Log {
     /// The sum of the seconds that this span touches.
     pub(super) fn during(&self, span_us: &Range<u64>) -> Sample {
+        self.seconds_of(span_us).sum()
+    }
+
+    pub(super) fn seconds_of(&self, span_us: &Range<u64>) -> impl Iterator<Item = Sample> {
         let [first, last] = [span_us.start, span_us.end.saturating_sub(1).max(span_us.start)];
         let seconds = (first / 1_000_000) as usize..=(last / 1_000_000) as usize;
-        self.seconds.range(seconds).map(|(_, sample)| *sample).sum()
+        self.seconds.range(seconds).map(|(_, sample)| *sample)
     }
 }
 

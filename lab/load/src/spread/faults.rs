@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::evidence::{Evidence, WAYS, micros};
-use super::machine::{Counter, Sample};
+use super::machine::Counter;
 use super::presence::arrival_us;
 
 /// What a narrow network carried is compared with this much time before it.
@@ -36,7 +36,7 @@ struct Absence {
 
 #[derive(Clone, Debug, Serialize)]
 struct Narrow {
-    /// What one of those hosts received before, and meanwhile.
+    /// What one of those hosts received in the median second: before, and meanwhile.
     received_mbit: [f64; 2],
     #[serde(flatten)]
     spared: Spared,
@@ -98,8 +98,9 @@ impl Narrow {
         let span_us = micros(evidence.script.narrow.as_ref()?);
         let logs = evidence.plan.hosts().iter().zip(evidence.logs).filter(|(it, _)| it.narrowed);
         let mbit = |span_us: &Range<u64>| {
-            let sum: Sample = logs.clone().map(|(_, log)| log.during(span_us)).sum();
-            sum.per_second(Counter::ReceivedKb) / 125.0
+            let seconds = logs.clone().flat_map(|(_, log)| log.seconds_of(span_us));
+            let rates = seconds.map(|second| second.per_second(Counter::ReceivedKb) / 125.0);
+            rates.collect::<Percentiles>().p50_s
         };
         let before_us = span_us.start.saturating_sub(BEFORE_NARROW_US)..span_us.start;
         let received_mbit = [mbit(&before_us), mbit(&span_us)];

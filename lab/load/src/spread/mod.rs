@@ -162,12 +162,15 @@ struct Visit<'a> {
 impl Visit<'_> {
     async fn load(
         self,
-        nodes: Vec<Node>,
+        mut nodes: Vec<Node>,
         setup: Setup,
         vouchers: Option<(Vouchers, Claims)>,
     ) -> Result<(), LoadError> {
         let Self { plan, host, script, timed, victims, start, joined, record } = self;
         let share = plan.share(host);
+        for (node, member) in nodes.iter_mut().zip(&share) {
+            node.is_in_group = plan.is_in_group(member.index);
+        }
         let workload = script.untimed(plan, host, &timed, joined)?;
         let is_witness = is_witness(plan, host);
         let (mut vouchers, claims) = vouchers.unzip();
@@ -225,17 +228,22 @@ impl Visit<'_> {
         }
         let (report, accounts) = tokio::join!(closing::judge(&run), Accounts::draw_up(&run));
         observers.shutdown().await;
-        for (node, member) in run.nodes.iter().zip(&share) {
-            if !node.is_running() && node.process.is_none_or(Process::is_gone) {
-                record.add(Entry::Died { node: member.index });
-            }
-            if member.builder {
-                let (client, record) = (node.client.clone(), record.clone());
-                observer::note_answers(client, member.index, run.now_us(), record).await;
-            }
-        }
+        note_last_states(&run, &share, record).await;
         record.add(Entry::Judged(Box::new(report.subtotal()), accounts));
         made_blocks.map_err(LoadError::Unreachable)
+    }
+}
+
+/// Notes the nodes that have died, and what the builders say of themselves.
+async fn note_last_states(run: &Run, share: &[Member], record: &Record) {
+    for (node, member) in run.nodes.iter().zip(share) {
+        if !node.is_running() && node.process.is_none_or(Process::is_gone) {
+            record.add(Entry::Died { node: member.index });
+        }
+        if member.builder {
+            let (client, record) = (node.client.clone(), record.clone());
+            observer::note_answers(client, member.index, run.now_us(), record).await;
+        }
     }
 }
 
@@ -338,7 +346,7 @@ async fn insist(
 ) -> (usize, Answer, Option<Box<RawValue>>) {
     let mut is_retry = false;
     loop {
-        let node = sender::running_node(run, home);
+        let node = sender::running_node(&run.nodes, home);
         let (answer, reply) = sender::call(run, node, package, is_retry).await;
         if !answer.is_inconclusive() || run.now_us() > package.scheduled_us + GIVE_UP_US {
             return (node, answer, reply);
