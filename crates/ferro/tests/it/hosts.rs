@@ -130,7 +130,8 @@ fn hosts_run_their_shares_and_one_report_is_made_of_their_records() {
     let dropped = record + "{\"dropped\": {\"builder\": 1, \"id\": 0}}\n";
     fs::write(deployment.dir.path().join("dropped.jsonl"), dropped).unwrap();
     let (_, report) = deployment.merge("0.jsonl dropped.jsonl 2.jsonl");
-    assert!(report["answers"].to_string().contains("bestblockhash"), "{report}");
+    let answers = report["answers"].to_string();
+    assert!(answers.contains("bestblockhash") && !answers.contains("not found"), "{report}");
 
     // Leaving out a builder's record cannot make a run look better.
     let refusal = deployment.ferro("merge", "0.jsonl 2.jsonl").output().unwrap();

@@ -21,7 +21,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(10);
 const SECOND_LOOK_US: u64 = 10_000_000;
 const ANSWER_PATIENCE: Duration = Duration::from_secs(10);
 const QUESTIONS: [&str; 4] =
-    ["getblockchaininfo", "getchaintips", "getmempoolinfo", "getconnectioncount"];
+    ["getblockchaininfo", "getchaintips", "getmempoolinfo", "getnetworkinfo"];
 
 /// Observes the host's `node`, which is the network's `builder`, for ever.
 pub(super) async fn observe(
