@@ -106,17 +106,4 @@ It asks what 24 machines cannot: whether rescues, blocks and a builder's cost st
 
 Since the third rehearsal, `ferro net host` spares a group's members the relays' `nice`, which eases those runs a little.
 
-## Do the faults strike when the schedule says?
-
-The large run had no power cut, because its order came late. Network namespaces on one machine try the timetable, but not whatever makes faults on real machines, nor a real loss of unsynced writes.
-So 18 small machines play the timetable with little traffic. To go on, the hosts' own records must show every fault within a few seconds of its time, and every record must arrive.
-
-**They do.** [Each fault](../results/scale/rehearsals/39-small/goals.txt) shows in the hosts' records, on time or up to 11 s late, and nothing was late or lost. Two lines were missed, both through the trial's own sizes.
-Its 15 relays were too few for a group, so no leader could lose power. And its blocks of 1.5 million vbytes were full of the director's rescues, which do not shrink with the rest, so 733 cheaper ones missed their deadlines.
-The trial now has 20 relays, and blocks four times as large. [On one machine](../results/scale/rehearsals/39-one-machine/goals.txt), with 39 nodes on four cores that were 1% idle, the calm and the cut passed, and the storm starved.
-
-## Does the storm fit at 52 relays to a host, with the feed?
-
-One machine cannot show 52 relays on 8 cores beside a tunnel, nor 40 builders that each have a network to narrow and power to lose. Those builders alone take 40 machines, so there are 55 small ones where there were 24.
-Seven hold 52 relays each, with the wallets that they would have among 12,000, and two stand in for the rest. Every rescue, the exit and the herd have real signatures.
-A first try plays only the storm and the cut, so that what it shows can be mended before the whole timetable is played. To go on, every goal must be met, with the relays' hosts 15% idle.
+The rehearsals [went on once relays had the feed](rehearsals-with-faults.md).

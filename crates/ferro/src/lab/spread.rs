@@ -59,7 +59,7 @@ pub struct LoadArgs {
     splits_after: u32,
     /// Give the mass exit simulated signatures. The other rescues always have real ones
     // It saves each relay two checks for every close. It is off because the figures are then not a real
-    // exit's. Turn it on if the hosts have too little CPU, and say so: see `journal/rehearsals.md`.
+    // exit's. Turn it on if the hosts have too little CPU, and say so: see `journal/rehearsals-with-faults.md`.
     #[arg(long)]
     simulated_exit: bool,
     /// The seconds of the run in which you will narrow the network of the plan's `narrowed` hosts
