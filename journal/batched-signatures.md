@@ -24,4 +24,6 @@ The trial is in the commit "Try signatures in batches", which the next one rever
 - `k256` takes constant time, and shares only the doublings.
 - Long hints would also add a quarter to each rescue's bytes, and the builder would have to find R's y, which libsecp256k1's check does not return.
 
+Nor do the C compiler's options help libsecp256k1. With `-O2`, its assembly, BMI2 or no vectorizing, six programs on one core all took 61 to 62 µs.
+
 Try again if libsecp256k1 makes its multi-multiplication public.

@@ -10,6 +10,20 @@ A record was at most 16 KiB, sealed with ChaCha20-Poly1305, and written by a sys
 - **They are sealed and opened in place**, with `ring` and the keys of Noise's split. `snow` copied each once more in each direction.
 - **One write takes four records of 14 KiB.** The prototype had one record of 56 KiB. Its reader could use none of that until all had come, which on a slow path would hold up the urgent bytes at its front. Once a socket has refused bytes, it gets one record at a time until it has caught up.
 
+    lab/tools/dense-relays --dense 5-7 --rest 8-9 --relays 9 BEFORE AFTER
+
+Both programs had the feed, and neither had LTO or a compiler profile. The machine had five times more work than cores, so the traffic fell short of 3,000 a second in the first two runs. Compare only within a row.
+
+| A relay, before and after | tx/s | µs for each | Segments a second | Peak MiB |
+|---|--:|--:|--:|--:|
+| These changes, and the short way below | 1,096; 1,397 | 21.5; 19.3 | 52; 28 | 113; 135 |
+| The same again | 1,687; 1,610 | 22.6; 20.9 | 72; 30 | 141; 162 |
+| With round buffers, and the feed's later windows; seven relays | 2,269; 2,278 | 20.7; 17.8 | 88; 30 | 172; 175 |
+
+The links were not timed without the short way, which is about 0.6 µs of each gain. The fewer segments are theirs.
+
+**Larger reads first cost 21 MiB.** They made buffers of every size up to 128 KiB, and we think that the allocator kept pages for each. Since room over 16 KiB is a power of two, that cost is gone.
+
 ## Lone transactions
 
 Most transactions have no pooled relative or rival. They were staged, split, solved and attached like any package. They now leave that way once their coins are found, and are stored at once if the same functions find their fee, their room and their witnesses good. Anything else goes on by the general way, which words every refusal. Version 3 always does, so that its rules stay in one place.

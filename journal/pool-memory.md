@@ -23,7 +23,7 @@ The alternatives in this table were not built. The result is 577 B of resident m
 
 A lone transaction takes the same path as a package, with shortcuts inside it: no cluster is stored and
 the linearizer is not called. The plan had been a separate path. The first profile showed the time going
-to the tables and the index, which that path would need too, so we kept one piece of code for one rule.
+to the tables and the index, which that path would need too, so we kept one piece of code for one rule. It now has [a short way](below-gossip.md#lone-transactions).
 
 Memory is reused but not given back: the pages and tables stay at the largest size that they reached.
 
