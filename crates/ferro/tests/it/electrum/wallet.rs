@@ -99,14 +99,20 @@ impl Electrum {
         });
     }
 
-    /// A payment takes two states, so the one before it has then been revoked.
+    /// A payment takes two states, so the one before it has then been revoked. A change of fee may add another.
     fn pay(&self, other: &Self) {
-        let before = self.channel()["local_ctn"].as_u64().unwrap();
+        let figures = |wallet: &Self| {
+            let channel = wallet.channel();
+            ["local_ctn", "remote_ctn", "local_balance"].map(|name| channel[name].as_u64().unwrap())
+        };
+        let ([before, _, own_sat], [.., other_sat]) = (figures(self), figures(other));
         let request = other.call("add_request", json!({"amount": "0.01"}));
         assert_eq!(self.call("lnpay", json!([request["lightning_invoice"]]))["success"], true);
         until("both to settle", || {
-            let numbers = [self, other].map(Self::channel);
-            numbers.iter().all(|it| it["local_ctn"] == before + 2 && it["remote_ctn"] == before + 2)
+            let own @ [state, ..] = figures(self);
+            state >= before + 2
+                && own == [state, state, own_sat - 1_000_000]
+                && figures(other) == [state, state, other_sat + 1_000_000]
         });
     }
 }
