@@ -190,9 +190,13 @@ impl Sender {
     fn follow_herd(&mut self, id: ParcelId, mut attempt: Attempt, now: Moment) {
         let parcel = &self.parcels[&id];
         let (is_held, is_refused) = (parcel.answers.holding != 0, self.refused.contains(&id));
-        let is_in_line = self.in_line_at(id, attempt.silent, now) != 0;
-        let since = if is_in_line && !is_held { now } else { parcel.answered_at };
+        let is_in_line = !is_held && self.in_line_at(id, attempt.silent, now) != 0;
+        let since = if is_in_line { now } else { parcel.answered_at };
         let mut due_at = since.max(attempt.began_at) + STEP;
+        // The questions cost more than saving a package does, so those that are yet to be saved go first.
+        if let Some(grew_at) = self.timers.crowded_at.filter(|_| is_held) {
+            due_at = due_at.max((grew_at + STEP).min(attempt.began_at + STEP * BY_COURIER));
+        }
         if due_at <= now || is_refused {
             let rest = std::mem::take(&mut attempt.postponed) & attempt.silent;
             let send = if is_held { Courier::ask } else { Courier::offer_first };

@@ -1,5 +1,7 @@
 //! Many packages at once, among more builders than each is offered to.
 
+use std::ops::Range;
+
 use ferro_node::BatchId;
 
 use super::*;
@@ -14,9 +16,9 @@ fn operator_and_a_carrier() -> Rig {
     rig
 }
 
-fn send_herd(rig: &mut Rig, closes: u32) -> Vec<Tx> {
+fn send_herd(rig: &mut Rig, coins: Range<u32>) -> Vec<Tx> {
     let close = |coin| TxBuilder::new([Utxo::genesis(coin)]).version(3).fee_sat(5_000).ecdsa();
-    let herd = Vec::from_iter((1..=closes).map(|coin| close(coin).build()));
+    let herd = Vec::from_iter(coins.map(|coin| close(coin).build()));
     for (tx, nth) in herd.iter().zip(0..) {
         let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true };
         rig.call(OPERATOR, Call::Batched(BatchId(nth / 100), Call::Submit(submission).into()));
@@ -31,8 +33,9 @@ fn holders(rig: &Rig, tx: &Tx) -> usize {
 #[test]
 fn a_herd_that_slow_builders_are_answering_stays_off_the_carriers() {
     let mut rig = operator_and_a_carrier();
+    rig.carries_gossip = false;
     rig.hosts[..MANY].iter_mut().for_each(|it| it.signature_time = Duration::from_millis(6));
-    let herd = send_herd(&mut rig, 600);
+    let herd = send_herd(&mut rig, 1..601);
     run_ms(&mut rig, 10_000);
     assert!(herd.iter().all(|tx| holders(&rig, tx) == MANY));
     let own = rig.node(OPERATOR).delivery().stats().own;
@@ -43,7 +46,7 @@ fn a_herd_that_slow_builders_are_answering_stays_off_the_carriers() {
 fn builders_that_are_out_of_reach_do_not_have_a_herd_sent_to_all_the_others() {
     let mut rig = operator_and_a_carrier();
     (0..3).for_each(|builder| rig.cut(OPERATOR, builder));
-    let herd = send_herd(&mut rig, 600);
+    let herd = send_herd(&mut rig, 1..601);
     run_ms(&mut rig, 10_000);
     assert!(herd.iter().all(|tx| holders(&rig, tx) == MANY));
     let offers = rig.node(OPERATOR).courier().stats().offers;
@@ -53,7 +56,7 @@ fn builders_that_are_out_of_reach_do_not_have_a_herd_sent_to_all_the_others() {
 #[test]
 fn a_herd_reaches_every_builder_although_its_node_dies_after_a_few() {
     let mut rig = operator_and_a_carrier();
-    let herd = send_herd(&mut rig, 600);
+    let herd = send_herd(&mut rig, 1..601);
     while holders(&rig, &herd[herd.len() - 1]) == 0 {
         run_ms(&mut rig, 1);
     }
@@ -61,4 +64,18 @@ fn a_herd_reaches_every_builder_although_its_node_dies_after_a_few() {
     assert!(herd.iter().filter(|tx| holders(&rig, tx) < MANY / 2).count() > herd.len() / 2);
     run_ms(&mut rig, 5_000);
     assert!(herd.iter().all(|tx| holders(&rig, tx) == MANY));
+}
+
+#[test]
+fn questions_wait_while_a_herd_grows_but_none_is_late_without_gossip() {
+    let mut rig = operator_and_a_carrier();
+    rig.carries_gossip = false;
+    let first = send_herd(&mut rig, 1..401);
+    let asks = |rig: &Rig| rig.node(OPERATOR).courier().stats().asks;
+    for tenth in 1..=80 {
+        run_ms(&mut rig, 100);
+        send_herd(&mut rig, 1_000 + 10 * tenth..1_010 + 10 * tenth);
+        assert!(tenth > 55 || asks(&rig) < 100, "{} after {tenth}00 ms", asks(&rig));
+    }
+    assert!(first.iter().all(|tx| holders(&rig, tx) == MANY));
 }
