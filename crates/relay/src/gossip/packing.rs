@@ -23,13 +23,14 @@ impl Listing {
     /// it descends from in the chunk, and of its companions, since anyone may give it a heavy sibling.
     pub(super) fn of(key: TxKey, pool: &Pool) -> Option<Self> {
         let (tx, feerate) = (pool.tx(key)?, pool.chunk_feerate(key)?);
-        let mut bytes = u64::from(tx.size()) + bytes_at(companions(key, pool).into_iter(), pool);
+        let mut bytes = u64::from(tx.size());
         if feerate.size != tx.vsize() {
             if has_child_in_chunk(key, pool) {
                 return None;
             }
             bytes += bytes_at(ancestors_in_chunk(key, pool), pool);
         }
+        bytes += bytes_at(companions(key, pool).into_iter(), pool);
         Self::new(feerate, bytes, pool)
     }
 
