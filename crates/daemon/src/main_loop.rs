@@ -40,6 +40,9 @@ use crate::workers::Workers;
 const TURN: Duration = Duration::from_millis(2);
 /// Meanwhile it looks this often for sockets that have become ready, since one may bring a rescue.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// Wallets' packages and their syncs come by the hundred, so they are one piece of work for this long. Asking the scheduler
+/// after each would cost a twentieth of the thread.
+const RUN: Duration = Duration::from_micros(250);
 /// One costly input must not put its whole class off for long.
 const LONGEST_CHARGE: Duration = Duration::from_millis(8);
 
@@ -197,8 +200,12 @@ impl MainLoop {
     fn take_input(&mut self, (work, source): Turn) -> ControlFlow<()> {
         match source {
             Source::Calls => {
-                if let Some(request) = self.requests.take(work) {
+                let until = self.links.now() + RUN;
+                while let Some(request) = self.requests.take(work) {
                     self.handle_request(request)?;
+                    if work != Work::Rescues || self.links.now() >= until {
+                        break;
+                    }
                 }
             }
             Source::Links => {
