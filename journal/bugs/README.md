@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-719 of 741 are fixed, and 13 are physical limits.
+720 of 742 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -410,6 +410,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [bad-sector-in-the-group-log-stops-a-member](bad-sector-in-the-group-log-stops-a-member.md) | 2 | crash or hang | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
+| [couriers-backlogs-end-reading-ahead](couriers-backlogs-end-reading-ahead.md) | 2 | crash or hang | fixed |
 | [damaged-chain-ends-the-process](damaged-chain-ends-the-process.md) | 2 | crash or hang, broken promise | fixed |
 | [damaged-pieces-are-found-one-at-a-time](damaged-pieces-are-found-one-at-a-time.md) | 2 | crash or hang | fixed |
 | [deleted-ledger-needs-a-restart](deleted-ledger-needs-a-restart.md) | 2 | crash or hang | fixed |

@@ -23,6 +23,7 @@
 //! a `mailbox`.
 
 mod account;
+mod ahead;
 mod backlog;
 mod callers;
 mod channel;

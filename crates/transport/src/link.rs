@@ -11,6 +11,7 @@ use ferro_wire::{Lane, Message, NodeId, Purpose, WireError};
 use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::account::Account;
+use crate::ahead::AheadShare;
 use crate::error::LinkError;
 use crate::handshake::{Handshake, Milestone};
 use crate::lanes::Lanes;
@@ -25,8 +26,9 @@ use crate::socket::Meter;
 const LINGER: Duration = Duration::from_secs(1);
 
 /// What is read in one turn. What has been read waits in memory for the link's next turns, so
-/// thousands of strangers read less.
-const READ_BYTES: usize = 57 * 1024;
+/// thousands of couriers read less than the few links for gossip, and strangers least.
+const GOSSIP_READ_BYTES: usize = 57 * 1024;
+const READ_BYTES: usize = 15 * 1024;
 const STRANGER_READ_BYTES: usize = 2 * 1024;
 
 /// An honest caller's handshake takes four turns. Stops one that is sent a byte at a time.
@@ -49,7 +51,7 @@ pub(crate) struct Link {
     /// Whether its socket or its timer may have something to do.
     pub(crate) is_woken: bool,
     /// What it has read ahead, as last added to the total.
-    pub(crate) ahead_bytes: usize,
+    pub(crate) ahead: AheadShare,
     /// An end that was read ahead, and waits for the messages before it.
     ending: Option<LinkError>,
     /// Whether it is on the transport's list of links to flush.
@@ -116,7 +118,7 @@ impl Link {
             account,
             positions: Default::default(),
             is_woken: false,
-            ahead_bytes: 0,
+            ahead: AheadShare::default(),
             ending: None,
             is_unflushed: false,
             has_express: false,
@@ -287,8 +289,11 @@ impl Link {
         if self.timer.as_mut().is_some_and(|timer| timer.as_mut().poll(cx).is_ready()) {
             self.timer = None;
         }
-        let is_stranger = matches!(self.account.class(), Class::Newcomers | Class::Strangers);
-        let read_bytes = if is_stranger { STRANGER_READ_BYTES } else { READ_BYTES };
+        let read_bytes = match self.account.class() {
+            Class::Newcomers | Class::Strangers => STRANGER_READ_BYTES,
+            _ if self.account.is_gossip() => GOSSIP_READ_BYTES,
+            _ => READ_BYTES,
+        };
         let among = self.open_lanes(task.lanes());
         match &mut self.stage {
             Stage::Open { lanes, phase: Phase::Talking } => {

@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::Instant;
 
 use crate::account::Account;
+use crate::ahead::AheadTotals;
 use crate::callers::Callers;
 use crate::credit::Payers;
 use crate::frames::Frames;
@@ -46,11 +47,6 @@ const MAX_LINGERING: usize = 256;
 /// they replace. Stops one builder from taking the time that is kept for all of them.
 const PREFERRED_PER_BUILDER: usize = 4;
 
-/// The memory that one link may be read ahead into, which is more than gossip has under way. Then the totals
-/// beyond which no paying link is, and no preferred one. Stops thousands of couriers with backlogs from filling the memory.
-const AHEAD_BYTES: usize = 2 << 20;
-const TOTAL_AHEAD_BYTES: [usize; 2] = [16 << 20, 32 << 20];
-
 /// The name under which the listener waits for its turns.
 pub(crate) const LISTENER: LinkId = LinkId(u64::MAX);
 
@@ -80,7 +76,7 @@ pub struct Transport {
     /// Ends to report, at most one for each link.
     failures: VecDeque<(LinkId, LinkError)>,
     memory: Memory,
-    ahead_bytes: usize,
+    ahead: AheadTotals,
     /// The traffic of links that are gone.
     past_traffic: Traffic,
 }
@@ -106,7 +102,7 @@ impl Transport {
             departures: BTreeSet::new(),
             failures: VecDeque::new(),
             memory: Memory::new(config.max_total_bytes),
-            ahead_bytes: 0,
+            ahead: AheadTotals::default(),
             past_traffic: Traffic::default(),
             config,
         }
@@ -406,10 +402,7 @@ impl Transport {
         }
         let has_backlogs = usual.class.is_proven() && usual.class != Class::Rescues;
         let unread_bytes = link.unread_bytes().filter(|_| has_backlogs);
-        let counted = std::mem::replace(&mut link.ahead_bytes, unread_bytes.unwrap_or(0));
-        self.ahead_bytes = self.ahead_bytes + link.ahead_bytes - counted;
-        let has_room = unread_bytes.is_some_and(|bytes| bytes < AHEAD_BYTES)
-            && self.ahead_bytes < TOTAL_AHEAD_BYTES[usize::from(usual.class == Class::Preferred)];
+        let has_room = self.ahead.update(&mut link.ahead, usual.class, unread_bytes.unwrap_or(0));
         let second = match usual.class {
             Class::Fellows => Class::Passed,
             Class::Couriers => Class::Carried,
@@ -570,7 +563,7 @@ impl Transport {
     fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         let mut link = self.links.remove(&id)?;
         link.positions.iter().flatten().for_each(|position| self.schedule.remove(id, *position));
-        self.ahead_bytes -= link.ahead_bytes;
+        self.ahead.remove(&link.ahead);
         self.callers.remove(id);
         self.dials.remove(&id);
         self.memory.update(&mut link.holding, 0);
