@@ -54,4 +54,5 @@ Two runs failed first, both by the tests' own mistakes. They had counted one tra
 
 - A penalty has one fee, and takes only the partner's balance. A `lightningd` that is running signs its own, for HTLCs too, and raises their fees.
 - The plugin forgets a penalty once it is armed. After a move to another node or group, carry the records over by a backup.
-- A splice was tried only with the stand-in, and the plugin was not timed on full blocks.
+- A splice was tried only with the stand-in.
+- The library copies each reply several times. In one run of a test build, a block of 120,000 transactions took the plugin 0.5 s and 220 MiB. The real `lightningd` was not timed on such blocks with this plugin.

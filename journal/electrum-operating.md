@@ -46,7 +46,7 @@ CI drives Debian's Electrum 4.3.4. Earlier trials had run it and 4.9.0 by hand: 
 | A cheat, at the private listener, with the strangers' quota full | The justice is a wallet's record, and is in the next block. |
 | A cheat, behind HAProxy, with the victim's server frozen by SIGSTOP | The justice is in the next block. Blocks come on request, so this judges no speed. |
 
-These tests first waited for each payment to add exactly two states. Two runs of fifteen then hung, because Electrum had changed the fee as the channel opened, which added a third. They now wait for both balances to move, and for both sides to be at one state.
+These tests first waited for each payment to add exactly two states. Two runs of eighteen then hung, because Electrum had changed the fee as the channel opened, which added a third. They now wait for both balances to move, and for both sides to be at one state.
 
 ## What is left
 
