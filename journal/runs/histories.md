@@ -127,6 +127,7 @@ The audits of the two stopped runs each asked for over 15,000 quotes, one at a t
 |---|---|---|---|
 | 5d1e863f, before the fixes | 950001 to 950010 | 960001 to 960010 | 950008, 950009 and 960003 |
 | With the first fixes | 970001 to 970020 | 980001 to 980020 | 970004, 980001, 980007 and 980020 |
+| f52d02f6, with the others and the one stamp | 970021 to 970032 | 980021 to 980032 | 980029 and 980031 |
 
 | Seed | Traced to |
 |---|---|
@@ -137,5 +138,7 @@ The audits of the two stopped runs each asked for over 15,000 quotes, one at a t
 | 970004 | A false alarm. The price rose from 1.5 to 11 sat/vB just before a block, between two readings. The checker now reads it from that block too. |
 | 980007 | A false alarm. The cheat was pooled at the arming, beside a fee coin and with no `funding`, so the count began with the firing. |
 | 980020 | A false alarm. Only two rungs of a bump double-spent the old rung, which therefore went on. |
+| 980031 | [A bug](../bugs/bump-of-a-conflicted-record-spares-its-remainder.md), which is open |
+| 980029 | A false alarm that was not taught. A full relay allowed three transactions by its saving price, and did not pool them. Two were remainders, whose status has no refusal. The third was of a ladder whose top rung every builder held. |
 
-The checker still fails the three records that had bugs.
+The checker still fails the records that had bugs. So the goal of 20 clean seeds is met for the narrow workload, and not for the wide one.
