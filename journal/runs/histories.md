@@ -127,7 +127,7 @@ The audits of the two stopped runs each asked for over 15,000 quotes, one at a t
 |---|---|---|---|
 | 5d1e863f, before the fixes | 950001 to 950010 | 960001 to 960010 | 950008, 950009 and 960003 |
 | With the first fixes | 970001 to 970020 | 980001 to 980020 | 970004, 980001, 980007 and 980020 |
-| f52d02f6, with the others and the one stamp | 970021 to 970032 | 980021 to 980032 | 980029 and 980031 |
+| f52d02f6, with the others and the one stamp | 970021 to 970040 | 980021 to 980040 | 980029, 980031, 980034 and 980035 |
 
 | Seed | Traced to |
 |---|---|
@@ -140,5 +140,7 @@ The audits of the two stopped runs each asked for over 15,000 quotes, one at a t
 | 980020 | A false alarm. Only two rungs of a bump double-spent the old rung, which therefore went on. |
 | 980031 | [A bug](../bugs/bump-of-a-conflicted-record-spares-its-remainder.md), which is open |
 | 980029 | A false alarm that was not taught. A full relay allowed three transactions by its saving price, and did not pool them. Two were remainders, whose status has no refusal. The third was of a ladder whose top rung every builder held. |
+| 980034 | Not traced. A group's ladder went from rung 3 to rung 5 as the block with rung 3 arrived, three blocks before its deadline. The checker allows rung 4. |
+| 980035 | Not traced. Two of a group's ladders climbed to rung 8 for one rival of their parent, 34 ms apart, while a member was paused. That looks like a real breach of rule 5. |
 
 The checker still fails the records that had bugs. So the goal of 20 clean seeds is met for the narrow workload, and not for the wide one.
