@@ -106,7 +106,8 @@ pub static SCENARIOS: &[Scenario] = &[
     Scenario {
         name: "cycling-input",
         defence: "restoration by every node",
-        without: &[],
+        // A batch that trails the offers can bring the rescue back by luck, and would pass for this defence.
+        without: &["gossip.feed=false"],
         off: Off::Settings(&["pool.defences.restoration=false"]),
         play: |stage| Box::pin(displacement::cycling_by_input(stage)),
     },

@@ -283,7 +283,7 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     page.add("ferro_feed_misses_total", "Packages that an audit brought, and the feed should have.",
         gossip.audit_finds as f64);
     page.add_by("ferro_feed_partings_total", "Times that the node left its upstream.", "reason",
-        ["blameless", "overflow", "stale", "junk", "withholding"]
+        ["blameless", "overflow", "stale", "late", "junk", "withholding"]
             .map(|reason| (reason, gossip.partings.get(reason).copied().unwrap_or(0))));
     let reasons = Reason::ALL.iter().map(|reason| reason.as_str());
     page.add_by("ferro_gossip_refusals_total", "Packages from peers that were refused.", "reason",

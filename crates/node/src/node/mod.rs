@@ -145,6 +145,9 @@ impl Node {
         let pool = Pool::new(limits, verifier.clone(), seeds.random());
         let orders = Orders::new(settings.builder_secret, &settings.params, seeds.random());
         // Builders never prune, so that every block can be had from somewhere.
+        // Where even the builders have no couriers, every rescue depends on gossip, and so on offers.
+        let mut gossip = settings.gossip.clone();
+        gossip.feed &= settings.courier.enabled || !orders.can_sign();
         let ChainSettings { keep_blocks: blocks, keep_bytes: bytes, .. } = settings.chain;
         let retention =
             if orders.can_sign() { Retention::default() } else { Retention { blocks, bytes } };
@@ -179,7 +182,7 @@ impl Node {
             tip_moved: clock.now,
             tip_reviewed: clock.now,
             postponed: VecDeque::new(),
-            gossip: Gossip::new(settings.gossip, orders.can_sign(), seeds.random(), clock.now),
+            gossip: Gossip::new(gossip, orders.can_sign(), seeds.random(), clock.now),
             blocks: Blocks::new(&chain, orders.can_sign(), seeds.random()),
             snapshots,
             chain,

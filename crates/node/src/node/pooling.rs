@@ -46,14 +46,17 @@ impl Node {
     pub(super) fn drive_gossip(&mut self, input: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
         let trails_for = self.readiness.trails_for(&self.situation());
         let has_courier = self.courier().hears_a_builder();
+        let is_answered = self.delivery.is_answered(self.clock.now);
+        let is_cut_off =
+            !if self.courier().builder_count() > 0 { has_courier } else { is_answered };
         let (builders, now) = (self.chain.params().builders.len(), self.clock.now);
         let mut context = Context {
             is_delivered: &|id| 2 * self.delivery.receipts(id, now).holding > builders,
             clock: self.clock,
             is_ready: self.is_relaying(),
             is_connecting: !trails_for.is_zero() && trails_for < BLOCK_FIRST,
-            is_unanswered: !self.delivery.is_answered(self.clock.now) || !has_courier,
-            roots: Roots { params: self.chain.params(), key: self.orders.key(), has_courier },
+            is_unanswered: !is_answered || !has_courier,
+            roots: Roots { params: self.chain.params(), key: self.orders.key(), is_cut_off },
             pool: &mut self.pool,
             view: &self.chain,
             intake: &mut self.intake,

@@ -53,6 +53,7 @@ const PUSH_GAP: Duration = Duration::from_millis(10);
 
 pub(super) struct Announcer {
     is_builder: bool,
+    pub(super) is_besieged: bool,
     links: BTreeMap<LinkId, Link>,
     /// What is yet to be listed, each with whether it is to be offered even if it has a child in its chunk.
     backlog: Vec<(TxKey, bool)>,
@@ -95,6 +96,7 @@ impl Announcer {
         let (lanes, last_told) = (OFFERED_BYTES.map(lane), LinkId(0));
         Self {
             is_builder,
+            is_besieged: false,
             links,
             backlog,
             lanes,
@@ -137,7 +139,7 @@ impl Announcer {
                 if way != Some(Way::Fed) {
                     let again = cause == AddCause::Restored
                         || inventory.refusals.contains(Fingerprint::of(tx));
-                    self.queue(key, tx, again, inventory).is_left_to_feed = way.is_some();
+                    self.queue(key, tx, again, inventory).is_left_to_feed = way == Some(Way::Held);
                 }
             }
             // Otherwise anyone who can spend from a payment could hide it behind one child after another.
@@ -341,8 +343,8 @@ impl Announcer {
         let Some(fingerprint) = pool.tx(key).map(Fingerprint::of) else { return };
         let entry = recent.touch(fingerprint, self.listed);
         (entry.key, entry.listing) = (Some(key), Some(listing));
-        // All that a builder lists goes into its batches.
-        entry.is_left_to_feed |= self.is_builder;
+        // All that a builder lists goes into its batches, but in a siege its one honest peer may follow another.
+        entry.is_left_to_feed |= self.is_builder && !self.is_besieged;
         for key in packing::ancestors_in_chunk(key, pool) {
             paid_for.insert(key);
             if let Some(ancestor) = pool.tx(key).and_then(|tx| recent.find(Fingerprint::of(tx))) {

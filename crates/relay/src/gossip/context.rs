@@ -48,8 +48,8 @@ pub struct Roots<'a> {
     pub params: &'a ChainParams,
     /// This node's key, if it is one.
     pub key: Option<&'a BuilderKey>,
-    /// Whether its courier has a link. Without one, rescues may depend on gossip, so it takes no feed.
-    pub has_courier: bool,
+    /// Whether it has lost its usual way to them: its courier's links, or without a courier its carriers' receipts.
+    pub is_cut_off: bool,
 }
 
 /// What the parts have in common: who the neighbours are, and who has which transaction.

@@ -97,6 +97,11 @@ impl Downloads {
         if self.is_yielding { 0 } else { self.widest_bytes }
     }
 
+    /// Whether the node has lately been short of time.
+    pub(super) fn is_behind(&self, now: Moment) -> bool {
+        now < self.behind_until
+    }
+
     pub(super) fn is_hurried(&self) -> bool {
         self.in_flight.is_hurried
     }
@@ -178,7 +183,7 @@ impl Downloads {
         };
         self.ticks += 1;
         let (is_behind, is_slow_tick) =
-            (now < self.behind_until, self.ticks.is_multiple_of(SLOW_TICKS));
+            (self.is_behind(now), self.ticks.is_multiple_of(SLOW_TICKS));
         // An overload makes receipts and peers late too, and a hurry would feed it.
         let is_congested = self.is_congested(common, now);
         let is_hurried = (cx.is_unanswered || self.is_besieged) && !is_behind && !is_congested;

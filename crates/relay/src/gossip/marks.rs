@@ -8,10 +8,18 @@ use ferro_wire::{Fingerprint, Moment};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Way {
-    /// The upstream has brought it.
+    /// The upstream has brought it first.
     Fed,
+    /// The upstream has brought it too, after it came another way.
+    Repeated,
     /// It came another way, and for a while is offered only to those who have no feed.
     Held,
+}
+
+impl Way {
+    pub(super) fn is_brought(self) -> bool {
+        self != Self::Held
+    }
 }
 
 #[derive(Clone, Copy)]

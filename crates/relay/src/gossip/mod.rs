@@ -442,6 +442,10 @@ impl Gossip {
         for link in self.downloads.tick((period, late_by), &self.feed, &mut self.common, cx) {
             self.sync.note_missed(link, now);
         }
+        let is_besieged = self.downloads.is_besieged && self.downloads.is_hurried();
+        if !std::mem::replace(&mut self.announcer.is_besieged, is_besieged) && is_besieged {
+            self.stop_trusting_feeds(cx);
+        }
         let is_holding = self.release_held(cx.pool, now);
         self.announcer.reveal(self.feed.is_fed(), &mut self.common, cx);
         self.announcer.tick(self.downloads.is_hurried(), &mut self.common, cx);

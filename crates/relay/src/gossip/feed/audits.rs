@@ -13,6 +13,7 @@ use ferro_wire::gossip::{MAX_PAGE_OFFERS, Magnitude, Offer};
 use ferro_wire::{Fingerprint, LinkId, Moment};
 
 use super::Feed;
+use super::backlog::Backlog;
 use crate::Direction;
 use crate::gossip::neighbour::Neighbour;
 use crate::gossip::packing::Listing;
@@ -25,7 +26,7 @@ const AUDIT_EVERY: Duration = Duration::from_secs(3);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// The names that the log holds, and the messages that one link can have waiting. Any more are left to a pool sync.
 const MAX_NAMES: usize = 1 << 17;
-const MAX_QUEUED: usize = 16;
+const MAX_QUEUED: usize = 24;
 
 #[derive(Default)]
 pub(super) struct Audits {
@@ -90,10 +91,11 @@ impl Audits {
 }
 
 impl Feed {
-    /// An audit waits for the batches that came before it, or it would find all that is in our own backlog. But an
-    /// upstream must not be able to put it off with work.
+    /// An audit waits for the batches that came before it, or it would find all that is in our own backlog. It waits only
+    /// briefly for signatures, of which an upstream could send more than we can verify.
     pub(super) fn audits_due_until(&self) -> Moment {
-        self.backlog.judged_until().max(self.ticked_at.earlier_by(LONGEST_WAIT))
+        let Backlog { fresh, slow } = &self.backlog;
+        fresh.oldest().min(slow.oldest().max(self.ticked_at.earlier_by(LONGEST_WAIT)))
     }
 }
 
@@ -110,11 +112,9 @@ impl Gossip {
         }
         for (link, member) in &mut feed.members {
             let Some(neighbour) = self.common.neighbours.get_mut(link) else { continue };
-            if !feed.is_builder && neighbour.peer.direction == Direction::Outbound {
-                continue;
-            }
+            let may_follow = feed.is_builder || neighbour.peer.direction == Direction::Inbound;
             let mut messages = Vec::new();
-            if member.is_owed_names || member.standing.fed_from != Magnitude::MAX {
+            if member.is_owed_names || may_follow && member.standing.fed_from != Magnitude::MAX {
                 messages = audit(&ripe, neighbour);
             }
             if member.is_owed_names && now >= member.named_at + AUDIT_EVERY {
@@ -125,6 +125,23 @@ impl Gossip {
             messages.into_iter().for_each(|message| cx.outbox.send(*link, message));
         }
         if feed.audits.log.is_empty() { Moment::NEVER } else { feed.audits.due }
+    }
+
+    /// A siege has begun. What was lately left to the feeds, by us or by our neighbours, may have stopped there.
+    pub(in crate::gossip) fn stop_trusting_feeds(&mut self, cx: &Context<'_>) {
+        if cx.clock.now < self.feed.reoffered_until {
+            return;
+        }
+        self.feed.reoffered_until = cx.clock.now + RIPE + AUDIT_EVERY;
+        for &Named { key, .. } in &self.feed.audits.log {
+            if let Some(tx) = cx.pool.tx(key) {
+                self.announcer.offer(key, tx, None, &mut self.common.inventory);
+            }
+        }
+        let is_fed = self.feed.is_fed();
+        for link in self.feed.members.keys().filter(|_| is_fed) {
+            self.sync.note_missed(*link, cx.clock.now);
+        }
     }
 
     /// Looks up a slice of the names that have come, and asks for those that we lack.

@@ -10,10 +10,10 @@ use std::time::Duration;
 use ferro_wire::gossip::{Package, bytes_of};
 use ferro_wire::{LinkId, Moment};
 
-/// What each line may hold, and for how long. The first outlasts a block's turn, and the second a herd on a crowded
-/// host. Past that the node cannot judge everything, and offers bring it the best first.
+/// What each line may hold, and for how long. On a crowded host, the first outlasts a burst and a block, and the
+/// second a herd. Past that the node cannot judge everything, and offers bring it the best first.
 const LIMITS: [(u64, Duration); 2] =
-    [(12 << 20, Duration::from_secs(6)), (24 << 20, Duration::from_secs(60))];
+    [(32 << 20, Duration::from_secs(20)), (24 << 20, Duration::from_secs(60))];
 
 #[derive(Default)]
 pub(super) struct Backlog {

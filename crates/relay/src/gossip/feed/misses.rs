@@ -38,8 +38,9 @@ impl Misses {
         Self { suspects, brought, withheld, late, halves_at: now + HALF_LIFE }
     }
 
-    pub(super) fn note_brought(&mut self, is_costly: bool) {
-        self.brought[usize::from(is_costly)] += 1;
+    /// A plain package counts only if it `is_new`. A costly one shows in any case that its sender is busy with those.
+    pub(super) fn note_brought(&mut self, is_costly: bool, is_new: bool) {
+        self.brought[usize::from(is_costly)] += u64::from(is_costly || is_new);
     }
 
     pub(super) fn note_found(&mut self, key: TxKey, is_costly: bool, now: Moment) {
@@ -69,7 +70,7 @@ impl Misses {
         };
         let parting = match () {
             () if withholds(0) || withholds(1) => Some(Parting::Withholding),
-            () => (self.late >= LEAST.max(self.brought[0] / 2)).then_some(Parting::Late),
+            () => (self.late >= LEAST.max(self.brought[0])).then_some(Parting::Late),
         };
         if judged_until >= self.halves_at {
             self.halves_at = judged_until + HALF_LIFE;

@@ -12,7 +12,7 @@
 //! | `outside` | Decides when what came another way is offered to those who have a feed. |
 //!
 //! The feed only ever takes the place of offers. A node tells its neighbours from which feerate on it needs none,
-//! and takes that back whenever it has a doubt.
+//! and takes that back while it has a doubt. It goes on following meanwhile, so that its own followers lose nothing.
 
 mod audits;
 mod backlog;
@@ -50,6 +50,8 @@ const LAG: Duration = Duration::from_millis(500);
 pub struct FeedStatus {
     /// The link that it follows, once that has shown a stamp.
     pub upstream: Option<LinkId>,
+    /// How far it is from its root, then.
+    pub hops: Option<u8>,
     /// Whether it has told its neighbours that it needs no offers.
     pub is_fed: bool,
     /// How many follow it.
@@ -59,7 +61,7 @@ pub struct FeedStatus {
 /// Why a relay leaves its upstream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Parting {
-    /// It has no room, or we take no feed now.
+    /// It has no room, or we are catching up.
     Blameless,
     /// It sends more than we can judge.
     Overflow,
@@ -85,6 +87,8 @@ pub(super) struct Feed {
     /// What we last told the neighbours that our feed brings.
     fed_from: Magnitude,
     ticked_at: Moment,
+    /// A siege that begins again before this has nothing offered once more.
+    reoffered_until: Moment,
 }
 
 /// A neighbour that has the feature.
@@ -116,6 +120,7 @@ impl Feed {
             outside: Outside::default(),
             fed_from: Magnitude::MAX,
             ticked_at: now,
+            reoffered_until: now,
         }
     }
 
@@ -186,7 +191,8 @@ impl Gossip {
     pub fn feed_status(&self) -> FeedStatus {
         let Feed { following, followers, .. } = &self.feed;
         let upstream = following.link().filter(|_| following.hops().is_some());
-        FeedStatus { upstream, is_fed: self.feed.is_fed(), followers: followers.count() }
+        let (hops, is_fed) = (following.hops(), self.feed.is_fed());
+        FeedStatus { upstream, hops, is_fed, followers: followers.count() }
     }
 
     /// One of this node's wallets has given it a new package. One that sends a herd needs its uplink for that.
@@ -228,7 +234,7 @@ impl Gossip {
             // These were on their way when we left.
             FeedMessage::Dismiss | FeedMessage::Batch { .. } => {}
             FeedMessage::Audit(offers) => {
-                let is_heeded = !self.common.neighbours[&link].is_stranger();
+                let is_heeded = !self.common.neighbours[&link].is_stranger() || !feed.is_fed();
                 if is_heeded && !(cx.is_ready && feed.audits.queue(link, offers, now)) {
                     self.sync.note_missed(link, now);
                 }
@@ -259,13 +265,13 @@ impl Gossip {
             self.feed.sealing.skip_to(self.announcer.listed());
             return Moment::NEVER;
         }
-        let may_follow = cx.is_ready && cx.roots.has_courier && !self.downloads.is_besieged;
         let mut wakes_at = Moment::NEVER;
         if self.feed.is_builder {
             wakes_at = self.seal(cx);
-        } else if let Some(parting) = self.review_upstream(may_follow, late_by, cx) {
+        } else if let Some(parting) = self.review_upstream(late_by, cx) {
             self.leave_upstream(parting, cx);
-        } else if may_follow {
+        }
+        if !self.feed.is_builder && cx.is_ready {
             self.choose_upstream(cx);
         }
         self.flush_overdue(cx);
@@ -282,12 +288,16 @@ impl Gossip {
     }
 
     fn tell_standing(&mut self, cx: &mut Context<'_>) {
-        let hops = self.own_hops(cx);
+        let (hops, now) = (self.own_hops(cx), cx.clock.now);
         let Feed { members, following, followers, fed_from, is_builder, .. } = &mut self.feed;
-        let former =
-            std::mem::replace(fed_from, following.fed_from(floor_of(cx.pool), cx.clock.now));
+        let has_doubt = following.is_stale() || self.downloads.is_besieged || cx.roots.is_cut_off;
+        let former = std::mem::replace(fed_from, following.fed_from(floor_of(cx.pool), now));
+        // An overload looks like each of those, and offers would add to it. The audits still cover us.
+        if has_doubt && !self.downloads.is_behind(now) {
+            *fed_from = Magnitude::MAX;
+        }
         if former != Magnitude::MAX && *fed_from == Magnitude::MAX {
-            self.sync.resume_routine(cx.clock.now);
+            self.sync.resume_routine(now);
         }
         for (link, member) in members {
             // Nobody follows a stranger.

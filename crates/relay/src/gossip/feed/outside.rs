@@ -1,7 +1,7 @@
 //! What came outside the feed may never reach a builder unless it is offered, so it is, at once.
 //!
 //! Some things are *held* for a while first, and are offered to those who have a feed only if ours has not brought them
-//! by then: payments that are on their way by carrier, what is old, and what exceeds its link's budget. A node that
+//! by then: payments that are on their way by carrier, what a pool sync finds, and what exceeds its link's budget. A node that
 //! hurries holds nothing.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -77,11 +77,15 @@ impl Gossip {
                 upstream.misses.note_found(key, cx.pool.costly_signatures(txs) > 0, now);
             }
         }
-        if self.feed.followers.count() > 0 && (is_found || !self.feed.is_fed()) {
+        if is_found || self.feed.followers.count() > 0 && !self.feed.is_fed() {
             self.send_once(&keys, cx);
         }
-        // What an audit or a pool sync finds is old, so most neighbours have it.
-        if is_found || source == Some(Source::Sync) || !self.feed.outside.try_spend(link, now) {
+        if is_found && !self.announcer.is_besieged {
+            // Another's feed has brought it, so it is left to the feeds for good, unless somebody offers it.
+            for (key, tx) in added(package, cx.pool) {
+                self.common.inventory.marks.set((key, tx), Way::Held, now);
+            }
+        } else if source == Some(Source::Sync) || !self.feed.outside.try_spend(link, now) {
             self.hold(package, false, cx.pool, now);
         }
     }
@@ -99,7 +103,6 @@ impl Gossip {
         for offers in offers.chunks(prefetch::BATCH).filter(|_| is_looked_up) {
             cx.pool.prefetch_prefixes(offers.iter().map(|offer| offer.id.prefix));
             for key in offers.iter().filter_map(|offer| find_pooled((offer.id, salt), cx.pool)) {
-                self.common.neighbours.entry(link).and_modify(|it| it.stats.sound_names += 1);
                 self.echo(link, key, cx);
             }
         }
@@ -109,7 +112,7 @@ impl Gossip {
         let (Some(tx), now) = (cx.pool.tx(key), cx.clock.now) else { return };
         let inventory = &mut self.common.inventory;
         let is_untold = match inventory.marks.way(key, tx) {
-            Some(Way::Fed) => inventory.marks.is_younger(key, HELD_FOR[0] / 2, now),
+            Some(Way::Fed | Way::Repeated) => inventory.marks.is_younger(key, HELD_FOR[0] / 2, now),
             way => way.is_some(),
         };
         if is_untold
@@ -135,23 +138,25 @@ impl Gossip {
         self.feed.outside.held.iter().any(|held| !held.is_empty())
     }
 
-    fn hold(
-        &mut self,
-        (txs, accepted): (&[Tx], &Accepted),
-        is_payment: bool,
-        pool: &Pool,
-        now: Moment,
-    ) {
+    fn hold(&mut self, package: (&[Tx], &Accepted), is_payment: bool, pool: &Pool, now: Moment) {
         let is_worth_it = !self.feed.is_builder && self.feed.has_fed_neighbours();
         let held = &mut self.feed.outside.held[usize::from(is_payment)];
         if !is_worth_it || self.downloads.is_hurried() || held.len() >= MAX_HELD {
             return;
         }
-        let added =
-            txs.iter().zip(&accepted.members).filter(|(_, it)| it.standing == MemberOutcome::Added);
-        for (key, tx) in added.filter_map(|(tx, _)| Some((pool.key_of(&tx.txid())?, tx))) {
+        for (key, tx) in added(package, pool) {
             self.common.inventory.marks.set((key, tx), Way::Held, now);
             held.push_back((now + HELD_FOR[usize::from(is_payment)], key));
         }
     }
+}
+
+/// The members that have just entered the pool.
+fn added<'a>(
+    (txs, accepted): (&'a [Tx], &Accepted),
+    pool: &Pool,
+) -> impl Iterator<Item = (TxKey, &'a Tx)> {
+    let members = txs.iter().zip(&accepted.members);
+    let added = members.filter(|(_, member)| member.standing == MemberOutcome::Added);
+    added.filter_map(|(tx, _)| Some((pool.key_of(&tx.txid())?, tx)))
 }

@@ -101,7 +101,10 @@ impl Gossip {
     /// Sends a builder's batch, if one is due. Returns when the next is.
     pub(super) fn seal(&mut self, cx: &mut Context<'_>) -> Moment {
         let (listed, now) = (self.announcer.listed(), cx.clock.now);
-        let is_needed = self.feed.followers.count() > 0 || self.feed.has_fed_neighbours();
+        // What has been listed is offered no more, so one whose feed has ended must find it among its names.
+        let owes_names = self.feed.members.values().any(|member| member.is_owed_names);
+        let is_needed =
+            owes_names || self.feed.followers.count() > 0 || self.feed.has_fed_neighbours();
         let sealing = &mut self.feed.sealing;
         let Some(key) = cx.roots.key.filter(|_| is_needed) else {
             sealing.skip_to(listed);
@@ -109,8 +112,8 @@ impl Gossip {
         };
         let is_early = now + self.ticker.period / 2 < sealing.stamp_due;
         let is_sparse = (1..=GROUP.0).contains(&(listed - sealing.sealed));
-        if !is_early || is_sparse && sealing.early_batches.try_spend(1, now) {
-            sealing.stamp_due = now + STAMP_EVERY;
+        let is_due = !is_early || is_sparse && sealing.early_batches.try_spend(1, now);
+        if is_due || owes_names {
             let range = std::mem::replace(&mut sealing.sealed, listed)..listed;
             let recents =
                 self.common.inventory.recent.range(range).filter(|it| it.listing.is_some());
@@ -119,6 +122,9 @@ impl Gossip {
                 cx.pool.prefetch_entries(group.iter().map(|(key, _)| *key));
                 group.iter().for_each(|&(key, again)| self.add_listed(key, again, cx));
             }
+        }
+        if is_due {
+            self.feed.sealing.stamp_due = now + STAMP_EVERY;
             let stamp = Stamp::new(key, cx.clock.unix_ms, floor_of(cx.pool));
             self.feed.followers.send(Some(Box::new(stamp)), &self.common, cx.outbox);
         }
@@ -146,8 +152,9 @@ impl Gossip {
         cx: &mut Context<'_>,
     ) {
         let marks = &self.common.inventory.marks;
-        let unfed =
-            |tx: &Tx| pooled_key(tx, cx).filter(|key| marks.way(*key, tx) != Some(Way::Fed));
+        let unfed = |tx: &Tx| {
+            pooled_key(tx, cx).filter(|key| !marks.way(*key, tx).is_some_and(Way::is_brought))
+        };
         let keys: SmallVec<[TxKey; 2]> = txs.iter().filter_map(unfed).collect();
         let Some(neighbour) = self.common.neighbours.get_mut(&link) else { return };
         if keys.is_empty() {
@@ -155,13 +162,17 @@ impl Gossip {
         }
         let bit = neighbour.bit;
         if let Some(upstream) = self.feed.following.upstream.as_mut().filter(|it| it.link == link) {
-            upstream.misses.note_brought(cx.pool.costly_signatures(txs) > 0);
+            upstream.misses.note_brought(cx.pool.costly_signatures(txs) > 0, is_new);
         }
         // Otherwise it waits for the announcer's rates, as if it had been fetched.
         let Some(sat_per_kvb) = self.send_once(&keys, cx) else { return };
         for (&key, tx) in keys.iter().filter_map(|key| Some((key, cx.pool.tx(*key)?))) {
             let (fingerprint, inventory) = (Fingerprint::of(tx), &mut self.common.inventory);
-            inventory.marks.set((key, tx), Way::Fed, cx.clock.now);
+            inventory.marks.set(
+                (key, tx),
+                if is_new { Way::Fed } else { Way::Repeated },
+                cx.clock.now,
+            );
             // Our own payment goes on in its place in the batch, like any other.
             let was_hidden = inventory.hidden.remove(&fingerprint).is_some();
             if was_hidden {
@@ -214,11 +225,13 @@ impl Gossip {
 
     fn add_to_batch(&mut self, keys: &[TxKey], sat_per_kvb: u64, cx: &mut Context<'_>) {
         let (package, now) = (packing::package_of(keys.iter().copied(), cx.pool), cx.clock.now);
-        for (&key, tx) in keys.iter().zip(&package) {
+        for (at, (&key, tx)) in keys.iter().zip(&package).enumerate() {
             self.common.inventory.marks.set_sent(key, tx);
-            let listing = match keys {
-                [_] => Some(Listing { sat_per_kvb, bytes: tx.size().into() }),
-                _ => Listing::of(key, cx.pool),
+            let is_child = |other: &Tx| other.outpoints().any(|spent| spent.txid == tx.txid());
+            // A parent is named only if it pays for itself. Its child may be gone by the time of the audit.
+            let listing = match package[at + 1..].iter().any(is_child) {
+                true => Listing::without_descendants(key, cx.pool),
+                false => Some(Listing { sat_per_kvb, bytes: bytes_of(&package[..=at]) }),
             };
             listing.into_iter().for_each(|listing| self.feed.audits.log(key, tx, listing, now));
         }

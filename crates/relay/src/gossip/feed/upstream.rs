@@ -18,6 +18,9 @@ use crate::gossip::{Context, Gossip, UNASKED};
 
 /// A stamp counts for this long.
 const FRESH_FOR: Duration = Duration::from_secs(2);
+/// An upstream that has been stale for this long is left, if there is another, and after the second span in any case.
+/// A crowded host stalls for seconds, and all the relays below it would otherwise change places each time.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(20)];
 /// Offers go on for this long after the first stamp, until the neighbours have told of all that came before it.
 const OVERLAP: Duration = Duration::from_millis(1_500);
 /// After a tick that is this late, the node has this long to read the stamps that have waited for it.
@@ -53,6 +56,8 @@ pub(super) struct Upstream {
     pub(super) link: LinkId,
     since: Moment,
     fresh_until: Moment,
+    /// Whether the last tick found that past.
+    is_stale: bool,
     /// When its first stamp came.
     began_at: Moment,
     /// Its last stamp, and when that would have come if it had been as quick as the quickest.
@@ -83,9 +88,13 @@ impl Following {
         Some(stamp.path.len() as u8 + 1)
     }
 
-    /// The same, if a path has room for this node.
+    pub(super) fn is_stale(&self) -> bool {
+        self.upstream.as_ref().is_some_and(|upstream| upstream.is_stale)
+    }
+
+    /// Our hops, if our stamps are fresh and their paths have room for this node.
     pub(super) fn hops_to_give(&self) -> Option<u8> {
-        self.hops().filter(|hops| usize::from(*hops) <= MAX_PATH)
+        self.hops().filter(|hops| usize::from(*hops) <= MAX_PATH && !self.is_stale())
     }
 
     pub(super) fn remove_peer(&mut self, link: LinkId) {
@@ -128,7 +137,8 @@ impl Following {
     }
 
     pub(super) fn poll_timeout(&self) -> Moment {
-        self.upstream.as_ref().map_or(Moment::NEVER, |upstream| upstream.fresh_until)
+        let upstream = self.upstream.as_ref().filter(|upstream| !upstream.is_stale);
+        upstream.map_or(Moment::NEVER, |upstream| upstream.fresh_until)
     }
 }
 
@@ -204,50 +214,62 @@ impl Gossip {
     /// Says whether the upstream is to be left, at a tick that may itself be late.
     pub(super) fn review_upstream(
         &mut self,
-        may_follow: bool,
         late_by: Duration,
         cx: &Context<'_>,
     ) -> Option<Parting> {
-        let (upstream, now) = (self.feed.following.upstream.as_mut()?, cx.clock.now);
-        if late_by > STALL.0 {
+        let now = cx.clock.now;
+        let has_other = self.feed.following.is_stale() && self.best_candidate(now).is_some();
+        let upstream = self.feed.following.upstream.as_mut()?;
+        if late_by > STALL.0 && !upstream.is_stale {
             upstream.fresh_until = upstream.fresh_until.max(now + STALL.1);
         }
+        upstream.is_stale = now >= upstream.fresh_until;
         let marks = &self.common.inventory.marks;
-        let was_brought = |key| Some(marks.way(key, cx.pool.tx(key)?) == Some(Way::Fed));
+        let was_brought = |key| Some(marks.way(key, cx.pool.tx(key)?).is_some_and(Way::is_brought));
         let judged_until = self.feed.backlog.judged_until().min(now);
-        upstream.misses.review(was_brought, judged_until).or(match () {
-            () if now >= upstream.fresh_until => Some(Parting::Stale),
-            () => (!may_follow).then_some(Parting::Blameless),
-        })
+        let patience = match upstream.last {
+            Some(_) => PATIENCE[usize::from(!has_other)],
+            None => Duration::ZERO,
+        };
+        match () {
+            () if now >= upstream.fresh_until + patience => Some(Parting::Stale),
+            () if !cx.is_ready => Some(Parting::Blameless),
+            () if upstream.is_stale => None,
+            () => upstream.misses.review(was_brought, judged_until),
+        }
     }
 
-    /// Asks the neighbour that is nearest to a root, if we follow none. Strangers are left out, or anyone could be it.
-    pub(super) fn choose_upstream(&mut self, cx: &mut Context<'_>) {
-        let (feed, now) = (&mut self.feed, cx.clock.now);
-        let Following { upstream, rests_until, descendants, .. } = &mut feed.following;
-        if upstream.is_some() || now < *rests_until {
-            return;
-        }
-        let most_hops = if now < descendants.0 { descendants.1 } else { u8::MAX };
+    /// The other neighbour that is nearest to a root. Strangers are left out, or anyone could be it.
+    fn best_candidate(&self, now: Moment) -> Option<LinkId> {
+        let (feed, (until, hops)) = (&self.feed, self.feed.following.descendants);
+        let most_hops = if now < until { hops } else { u8::MAX };
         let ranks = feed.members.iter().filter_map(|(&link, member)| {
             let neighbour = &self.common.neighbours[&link];
             let hops = member.standing.hops.filter(|hops| *hops <= most_hops)?;
-            let is_fit = !neighbour.is_stranger() && !feed.followers.contains(link);
+            let is_fit = !neighbour.is_stranger()
+                && !feed.followers.contains(link)
+                && feed.following.link() != Some(link)
+                && now >= member.shunned_until;
             let hops = if neighbour.peer.is_builder { 0 } else { hops.max(1) };
             let round_trip = self.sync.round_trip(link).unwrap_or(Duration::MAX);
-            (is_fit && now >= member.shunned_until).then_some((
-                member.strikes,
-                hops,
-                round_trip,
-                link,
-            ))
+            is_fit.then_some((member.strikes, hops, round_trip, link))
         });
-        let Some((.., link)) = ranks.min() else { return };
+        ranks.min().map(|(.., link)| link)
+    }
+
+    /// Asks that one, if we follow none.
+    pub(super) fn choose_upstream(&mut self, cx: &mut Context<'_>) {
+        let (following, now) = (&self.feed.following, cx.clock.now);
+        if following.upstream.is_some() || now < following.rests_until {
+            return;
+        }
+        let Some(link) = self.best_candidate(now) else { return };
         cx.outbox.send(link, FeedMessage::Follow(true));
-        *upstream = Some(Upstream {
+        self.feed.following.upstream = Some(Upstream {
             link,
             since: now,
             fresh_until: now + FRESH_FOR,
+            is_stale: false,
             began_at: Moment::NEVER,
             last: None,
             has_news: false,

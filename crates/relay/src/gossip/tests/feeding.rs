@@ -7,7 +7,7 @@ use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_pool::Limits;
 use ferro_wire::LinkId;
 use ferro_wire::gossip::feed::{FeedMessage, Stamp, Standing};
-use ferro_wire::gossip::{GossipMessage, Magnitude, Package, Salt};
+use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, Salt};
 use ferro_wire::peers::Features;
 
 use super::mesh::Mesh;
@@ -169,6 +169,19 @@ fn an_upstream_cannot_stop_a_package_by_sending_it_first() {
 }
 
 #[test]
+fn what_an_offer_and_a_batch_bring_in_the_same_slice_is_still_offered() {
+    let (mut hostile, rescue) = (Hostile::new(), payment(0, 900));
+    let batch = FeedMessage::Batch { packages: vec![vec![rescue.clone()].into()], stamp: None };
+    hostile.mesh.drive(2, |gossip, cx| {
+        cx.pool.submit(std::slice::from_ref(&rescue), cx.view, Default::default()).unwrap();
+        gossip.handle_message(LinkId(PUPPET as u64), GossipMessage::Feed(batch), cx);
+        gossip.take_feed(cx);
+    });
+    (0..2).for_each(|_| hostile.beat(Vec::new(), |_| {}));
+    assert!(hostile.mesh.holds(0, &[&rescue]));
+}
+
+#[test]
 fn audits_bring_what_an_upstream_withholds_and_then_replace_it() {
     let mut hostile = Hostile::new();
     hostile.mesh.connect_block(1);
@@ -227,7 +240,7 @@ fn a_herd_takes_as_long_as_its_signatures_and_holds_up_nothing_else() {
 #[test]
 fn a_node_that_is_short_of_time_connects_a_block_first_and_takes_offers_if_it_stays_so() {
     let mut mesh = settled(2, &[(1, 0)]);
-    for (coin, span_ms) in [(0, 3_000), (1, 8_000)] {
+    for (coin, span_ms) in [(0, 3_000), (1, 22_000)] {
         (mesh.members[1].timer_ms, mesh.members[1].is_connecting) = (150, true);
         mesh.run_ms(1_000);
         mesh.submit(0, &[&payment(coin, 900)]);
@@ -260,8 +273,67 @@ fn an_upstream_whose_stamps_stop_lag_or_loop_is_left_within_seconds() {
     for way in ways {
         let mut hostile = Hostile::new();
         assert!(hostile.lag_ms(&payment(0, 900), way) <= 3_000);
-        (0..4).for_each(|_| way(&mut hostile));
+        (0..7).for_each(|_| way(&mut hostile));
         assert_eq!((partings(&hostile.mesh, 2, "stale"), upstream(&hostile.mesh, 2)), (1, Some(1)));
+    }
+}
+
+#[test]
+fn a_besieged_builder_offers_what_it_had_left_to_the_feeds_and_all_that_follows() {
+    let mut mesh = Mesh::with_builders(3, 2);
+    (mesh.features, mesh.has_receipts) = (Features::FEED, true);
+    mesh.link(2, 1);
+    mesh.run_ms(SETTLING_MS);
+    mesh.link(0, 2);
+    mesh.link(0, PUPPET);
+    mesh.say(PUPPET, 0, GossipMessage::Open(Salt(1)));
+    mesh.run_ms(SETTLING_MS);
+    let (before, after) = (payment(0, 900), payment(1, 900));
+    mesh.submit(0, &[&before]);
+    mesh.run_ms(500);
+    assert!(upstream(&mesh, 2) == Some(1) && !mesh.holds(2, &[&before]));
+    let (id, feerate) = (Salt(1).short_id(&payment(2, 900)), Magnitude::of(9_000));
+    let offers = vec![Offer { id, feerate, size: Magnitude::of(200) }];
+    mesh.say(PUPPET, 0, GossipMessage::Announce { again: false, offers });
+    mesh.run_ms(1_200);
+    assert!(mesh.holds(2, &[&before]));
+    mesh.submit(0, &[&after]);
+    mesh.run_ms(400);
+    assert!(mesh.holds(2, &[&after]));
+}
+
+#[test]
+fn the_relays_of_a_root_that_falls_silent_find_another() {
+    let mut mesh = Mesh::with_builders(5, 2);
+    (mesh.features, mesh.has_receipts) = (Features::FEED, true);
+    [(2, 0), (3, 2), (4, 3)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    mesh.run_ms(SETTLING_MS);
+    mesh.link(3, 1);
+    mesh.members[0].timer_ms = u64::MAX;
+    let txs = Vec::from_iter((0..150).map(|coin| payment(coin, 900)));
+    for (at, tx) in txs.iter().enumerate() {
+        mesh.submit(1, &[tx]);
+        mesh.run_ms(100);
+        for (due, relay) in (0..at.max(50) - 50).flat_map(|due| [2, 3, 4].map(|it| (due, it))) {
+            assert!(mesh.holds(relay, &[&txs[due]]), "{relay} lacks {due}");
+        }
+    }
+    assert_eq!([3, 4].map(|relay| upstream(&mesh, relay)), [Some(1), Some(3)]);
+}
+
+#[test]
+fn an_upstream_that_stalls_briefly_is_kept_and_only_a_node_with_time_takes_offers_meanwhile() {
+    for timer_ms in [1, 150] {
+        let mut hostile = Hostile::new();
+        hostile.mesh.members[2].timer_ms = timer_ms;
+        hostile.mesh.run_ms(2_500);
+        assert_eq!(is_fed(&hostile.mesh, 2), timer_ms > 1);
+        hostile.millis += 2_500;
+        (0..3).for_each(|_| hostile.beat(Vec::new(), |_| {}));
+        for (relay, former) in [(2, PUPPET), (3, 2)] {
+            assert!(is_fed(&hostile.mesh, relay) && upstream(&hostile.mesh, relay) == Some(former));
+            assert!(hostile.mesh.members[relay].gossip.stats().partings.is_empty());
+        }
     }
 }
 
@@ -363,7 +435,7 @@ fn a_payment_without_receipts_is_offered_as_soon_as_it_would_be_without_a_feed()
 }
 
 #[test]
-fn a_node_that_sends_a_herd_or_loses_its_courier_feeds_nobody() {
+fn a_node_that_sends_a_herd_feeds_nobody_and_one_that_is_cut_off_takes_offers() {
     let mut mesh = settled(3, &[(1, 0), (2, 1)]);
     mesh.drive(1, |gossip, cx| (0..5_000).for_each(|_| gossip.note_own_package(cx.clock.now)));
     mesh.run_ms(1_000);

@@ -259,7 +259,7 @@ impl Mesh {
         let (is_connecting, is_unanswered) = (*is_connecting, !self.has_receipts);
         let clock = Clock { now: self.now, unix_ms: self.now.as_micros() / 1_000 };
         let (key, is_delivered) = (self.keys.get(index), &|id| self.delivered.contains(&id));
-        let roots = Roots { params: &self.params, key, has_courier: self.has_receipts };
+        let roots = Roots { params: &self.params, key, is_cut_off: !self.has_receipts };
         call(
             gossip,
             &mut Context {
