@@ -19,7 +19,7 @@ pub use network::cost::{Cost, cost_of};
 /// Runs one input.
 pub type Target = fn(&[u8]);
 
-const TARGETS: [(&str, Target); 16] = [
+const TARGETS: [(&str, Target); 17] = [
     ("wire", encodings::message),
     ("transaction", encodings::transaction),
     ("block", encodings::block),
@@ -30,6 +30,7 @@ const TARGETS: [(&str, Target); 16] = [
     ("rpc", rpc::run),
     ("electrum", electrum::run),
     ("network", network::run),
+    ("feeds", network::feeds::run),
     ("oddities", network::oddities::run),
     ("watches", network::watches::run),
     ("backups", network::backups::run),

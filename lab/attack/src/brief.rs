@@ -61,6 +61,16 @@ pub enum Kind {
     CarrierDrops,
     /// The same, but it spoils rescues, forges and replays receipts, and has one builder sign falsely
     CarrierLies,
+    /// A relay that its targets dial, and whose feed lacks every rescue and a quarter of the rest
+    FeedWithholds,
+    /// The same, but its stamps are prompt and all its packages seven seconds late
+    FeedStalls,
+    /// The same, but it takes any number of followers, and sends them only stamps with a false route
+    FeedLies,
+    /// The same, but its feed has as many bytes of orphans as the peak has of traffic
+    FeedJunk,
+    /// Asks for a slot in the feed of every builder
+    FeedSlots,
     /// A relay that only notes who first tells it of each transaction
     Spy,
     /// Couriers that all offer 2,800 signatures at once, and no fee
@@ -132,12 +142,17 @@ impl Aim {
 impl Kind {
     /// Whether it runs a whole node, which follows the chain and takes connections.
     pub fn is_relay(self) -> bool {
-        self == Self::Spy || self.betrayal().is_some()
+        self == Self::Spy || self.is_upstream() || self.betrayal().is_some()
     }
 
     /// Whether it is a relay that does harm only to the nodes that dial it.
-    pub fn is_carrier(self) -> bool {
-        self.betrayal().is_some_and(Betrayal::is_carrier)
+    pub fn needs_dialling(self) -> bool {
+        self.is_upstream() || self.betrayal().is_some_and(Betrayal::is_carrier)
+    }
+
+    /// Whether it is a relay that fails those who follow it.
+    pub fn is_upstream(self) -> bool {
+        matches!(self, Self::FeedWithholds | Self::FeedStalls | Self::FeedLies | Self::FeedJunk)
     }
 
     /// Whether it is one attacker with a new identity for each link, and not one for all its links.
@@ -213,6 +228,7 @@ impl Kind {
             Self::Chatter => (1, 500, 2),
             Self::Signatures | Self::Garbage | Self::Blocks | Self::SlowReader => (8, 20, 2),
             Self::Slots => (128, 1, 2),
+            Self::FeedSlots => (4, 1, 2),
             Self::DoorSignatures => (220, 10, 2),
             Self::DoorQuotes => (24, 10, 4),
             Self::TwinSignatures => (70, 10, 4),

@@ -295,7 +295,7 @@ impl Campaign {
                 if let Some(ambush) = &self.options.ambush {
                     settings.peers.outbound = 0;
                     _ = ambush.send(Contact { id: secret.id(), address });
-                } else if kind.is_carrier() && source.is_some() {
+                } else if kind.needs_dialling() && source.is_some() {
                     self.have_targets_dial(Contact { id: secret.id(), address });
                 }
             }

@@ -12,7 +12,7 @@ use ferro_wire::blocks::BlockMessage;
 use ferro_wire::carry::{Body, CarryMessage, Request};
 use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, Priority};
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, PageEnd, Salt, ShortId};
-use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
+use ferro_wire::peers::{Features, GoodbyeReason, Hello, PeerMessage};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, Purpose};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -64,6 +64,8 @@ pub(super) enum Use {
     Attack,
     /// Hearing what the node offers.
     Listen,
+    /// The same, by the feed.
+    Follow,
     /// A slot at a builder's door.
     Courier,
     /// A place in a builder's lane for rescues.
@@ -73,7 +75,7 @@ pub(super) enum Use {
 impl Use {
     fn purpose(self) -> Purpose {
         match self {
-            Self::Attack | Self::Listen => Purpose::Gossip,
+            Self::Attack | Self::Listen | Self::Follow => Purpose::Gossip,
             Self::Courier => Purpose::Courier,
             Self::Rescue => Purpose::Rescue,
         }
@@ -341,7 +343,7 @@ impl Hands {
         };
         let hello = Hello {
             version: ferro_wire::VERSION,
-            features: Default::default(),
+            features: if *used_for == Use::Follow { Features::FEED } else { Features::NONE },
             network: self.brief.settings.membership.network.id,
             purpose: used_for.purpose(),
             listen_port: self.brief.settings.membership.listen_port,
@@ -396,7 +398,7 @@ impl Hands {
         if link.used_for.purpose() != Purpose::Gossip {
             return self.tally.note("courier_links_opened", 1);
         }
-        let sat_per_kvb = if link.used_for == Use::Listen { 0 } else { u64::MAX };
+        let sat_per_kvb = if link.used_for == Use::Attack { u64::MAX } else { 0 };
         self.tally.note("links_opened", 1);
         self.send(id, GossipMessage::Open(self.salt));
         self.send(id, GossipMessage::Floor { sat_per_kvb });

@@ -5,7 +5,8 @@
 //! - An `intruder` has no pool. It speaks just enough of the protocol to keep its links open, and
 //!   its *tactic* says what to send on them: `bumps`, `floods`, `forgeries` and `nuisances`.
 //!   Those of `clog`, `doors`, `jam`, `junk`, `splits` and `twins` are *crowds*, with an identity for each link.
-//! - A `traitor` is a real node with a real address, which bends only some of what it says. A `spy` bends nothing.
+//! - A `traitor` is a real node with a real address, which bends only some of what it says. An `upstream` bends its
+//!   feed, and a `spy` nothing.
 //!
 //! Neither does any I/O. Only the attacks in `exhaustion` do, since they work below the level of
 //! messages. They and the crowds have a `connection` of their own, which shares no code with a node's.
@@ -41,6 +42,7 @@ mod splits;
 mod spy;
 mod traitor;
 mod twins;
+mod upstream;
 
 pub use attacker::{Attacker, Move, Sighting, Tally};
 pub use brief::{Aim, Brief, Kind, Strength};

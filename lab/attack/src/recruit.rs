@@ -17,6 +17,7 @@ use super::splits::{Goal, Split};
 use super::spy::Spy;
 use super::traitor::Traitor;
 use super::twins::TwinSignatures;
+use super::upstream::{RootSlots, Upstream};
 
 /// Starts an attacker, of a kind that does not [need sockets](Kind::needs_sockets).
 pub fn recruit(brief: Brief, clock: Clock) -> Box<dyn Attacker> {
@@ -25,6 +26,8 @@ pub fn recruit(brief: Brief, clock: Clock) -> Box<dyn Attacker> {
     }
     let tactic: Box<dyn Tactic> = match brief.kind {
         Kind::Spy => return Box::new(Spy::new(brief, clock)),
+        kind if kind.is_upstream() => return Box::new(Upstream::new(brief, clock)),
+        Kind::FeedSlots => Box::new(RootSlots),
         Kind::Bumps => Box::new(Bumps::new(Price::Least)),
         Kind::BumpsUnderpaying => Box::new(Bumps::new(Price::TooLittle)),
         Kind::BumpsSplit => Box::new(Bumps::new(Price::Tied)),

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ferro_chain::Tx;
 use ferro_node::{Input, Node};
 use ferro_wire::carry::{Body, CarryMessage};
+use ferro_wire::gossip::feed::FeedMessage;
 use ferro_wire::gossip::{GossipMessage, Salt};
 use ferro_wire::{Clock, LinkId, Message, Moment, NodeId};
 use rand::SeedableRng;
@@ -72,9 +73,13 @@ fn prefixes_in(message: &Message) -> Vec<u32> {
         Message::Gossip(
             GossipMessage::Announce { offers, .. } | GossipMessage::Page { offers, .. },
         ) => offers.iter().map(|offer| offer.id.prefix).collect(),
-        Message::Gossip(GossipMessage::Push(packages)) => {
-            packages.iter().flatten().map(prefix_of).collect()
+        Message::Gossip(GossipMessage::Feed(FeedMessage::Audit(offers))) => {
+            offers.iter().map(|offer| offer.id.prefix).collect()
         }
+        Message::Gossip(
+            GossipMessage::Push(packages)
+            | GossipMessage::Feed(FeedMessage::Batch { packages, .. }),
+        ) => packages.iter().flatten().map(prefix_of).collect(),
         Message::Carry(CarryMessage::Request(request)) => match &request.body {
             Body::Parcel(_, txs) => txs.iter().map(prefix_of).collect(),
             Body::Questions(_) => Vec::new(),

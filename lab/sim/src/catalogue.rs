@@ -9,6 +9,9 @@ const BUMPERS: [Kind; 3] = [Kind::Bumps, Kind::BumpsUnderpaying, Kind::BumpsSpli
 const WITHHOLDERS: [Kind; 4] =
     [Kind::Withhold, Kind::WithholdStall, Kind::WithholdGone, Kind::WithholdRoute];
 
+const UPSTREAMS: [Kind; 4] =
+    [Kind::FeedWithholds, Kind::FeedStalls, Kind::FeedLies, Kind::FeedJunk];
+
 const CARRIERS: [Kind; 2] = [Kind::CarrierDrops, Kind::CarrierLies];
 
 const JUNK: [Kind; 2] = [Kind::CarrierJunk, Kind::LaneFlood];
@@ -44,6 +47,10 @@ pub enum Scenario {
     Pins,
     /// A fifth of the relays withhold, in four ways
     Withhold,
+    /// As `peak`, and it times how far the relays' pools trail the builders'
+    Feeds,
+    /// The same, while a ninth of the relays fail their followers in four ways, and strangers ask for every root's slots
+    HostileFeeds,
     /// Every link that a node opens is hostile but one, couriers and builders' links included
     OneHonestPeer,
     /// The same, but couriers and the links between builders work, and half of the nodes have the links of `droppers`
@@ -97,6 +104,7 @@ impl Scenario {
             Self::BadBuilders => carriers(nodes / 4).collect(),
             Self::Peak | Self::Pins | Self::OneHonestPeer | Self::OneHonestRelay => Vec::new(),
             Self::Droppers
+            | Self::Feeds
             | Self::Islands
             | Self::SharedIsland
             | Self::Squeeze
@@ -110,6 +118,10 @@ impl Scenario {
             Self::Orphans => [flooders, vec![Kind::Parentless; nodes.div_ceil(50)]].concat(),
             Self::Reorg | Self::SuddenReorg => vec![Kind::Bumps],
             Self::Withhold => withholders().collect(),
+            Self::HostileFeeds => {
+                let upstreams = UPSTREAMS.into_iter().cycle().take((nodes / 8).max(4));
+                upstreams.chain([Kind::FeedSlots; 4]).collect()
+            }
             Self::Everything => storms.chain([Kind::Withhold]).collect(),
             Self::Hostile => storms.chain(CROWDS).chain(carriers(nodes / 8)).collect(),
             Self::Junk => BUMPERS.into_iter().chain(JUNK).chain(carriers(nodes / 8)).collect(),

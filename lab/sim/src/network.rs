@@ -106,10 +106,11 @@ impl Network {
     /// Starts every node, and runs until they have found each other as real ones would.
     pub(crate) fn link_up(&mut self, mut on_step: impl FnMut(Moment)) {
         // Hostile relays join among the honest ones, so that they are dialled as often.
-        let is_relay = |index: &usize| self.kind_of(*index).is_none_or(Kind::is_relay);
+        let is_relay = |index: &usize| self.kind_of(*index).is_none_or(joins_early);
         let mut joiners: Vec<usize> = (0..self.world.contacts().len()).filter(is_relay).collect();
         let founders = self.builders.max(BOOTSTRAP_NODES).min(self.nodes);
         joiners[founders..].shuffle(&mut self.rng);
+        joiners[founders..].sort_by_key(|index| self.kind_of(*index) != Some(Kind::FeedSlots));
         let (mut started, mut next_look, mut was_linked) = (0, Moment::START, false);
         while self.world.now() - Moment::START < LINKING_LIMIT {
             let due = ((self.world.now() - Moment::START).as_secs_f64() * JOINS_PER_S) as usize;
@@ -166,7 +167,7 @@ impl Network {
     /// Starts the attackers that are not relays.
     pub(crate) fn loose_intruders(&mut self, span: Duration) {
         for index in self.nodes..self.world.contacts().len() {
-            if let Some(kind) = self.kind_of(index).filter(|kind| !kind.is_relay()) {
+            if let Some(kind) = self.kind_of(index).filter(|kind| !joins_early(*kind)) {
                 self.start_attacker(index, kind, span);
             }
         }
@@ -316,6 +317,11 @@ impl Network {
         }
         settings
     }
+}
+
+/// Whether an attacker starts with the honest nodes. The roots' slots go to those who ask first.
+fn joins_early(kind: Kind) -> bool {
+    kind.is_relay() || kind == Kind::FeedSlots
 }
 
 /// Spreads hosts over many address groups.

@@ -113,6 +113,8 @@ impl Plan {
             // Quick blocks would decide most contests early, and carry what gossip failed to.
             Scenario::Pins
             | Scenario::Withhold
+            | Scenario::Feeds
+            | Scenario::HostileFeeds
             | Scenario::OneHonestPeer
             | Scenario::OneHonestRelay
             | Scenario::Droppers

@@ -27,6 +27,8 @@ fn evidence(kind: Kind) -> &'static str {
         Kind::Chatter | Kind::Addresses => "/bytes_sent",
         Kind::SlowReader => "/nodes/pauses",
         Kind::Slots => "/told_no_room",
+        Kind::FeedSlots => "/told_no_room",
+        upstream if upstream.is_upstream() => "/links_opened",
         Kind::Spy | Kind::CarrierDrops | Kind::CarrierLies => "/links_opened",
         Kind::Withhold
         | Kind::WithholdStall

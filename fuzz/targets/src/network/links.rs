@@ -7,6 +7,7 @@ use ferro_node::Input;
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_wire::courier::CourierMessage;
 use ferro_wire::gossip::GossipMessage;
+use ferro_wire::gossip::feed::FeedMessage;
 use ferro_wire::{Contact, Lane, LinkId, MAX_MESSAGE_BYTES, Message};
 
 use super::host::contact;
@@ -212,6 +213,9 @@ fn encode(message: &Message, link: LinkId) -> Vec<u8> {
 fn judged_txs(message: &Message) -> &[Tx] {
     match message {
         Message::Gossip(GossipMessage::Push(packages)) if packages.len() == 1 => &packages[0],
+        Message::Gossip(GossipMessage::Feed(FeedMessage::Batch { packages, .. })) => {
+            packages.last().map_or(&[], |package| package)
+        }
         Message::Courier(CourierMessage::Offer(_, txs)) => txs,
         _ => &[],
     }

@@ -9,6 +9,7 @@ pub(crate) mod backups;
 mod bulk;
 mod clients;
 pub(crate) mod cost;
+pub(crate) mod feeds;
 pub(crate) mod group_entries;
 mod host;
 mod links;

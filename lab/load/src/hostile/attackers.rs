@@ -108,7 +108,7 @@ impl<'a> Attackers<'a> {
         let usual = kind.strength();
         let (identities, rate) = (u64::from(usual.identities), u64::from(usual.per_second));
         let (identities, rate) = match kind {
-            _ if kind.is_carrier() => (1, rate),
+            _ if kind.needs_dialling() => (1, rate),
             _ if kind.is_relay() => (scaled(WITHHOLDERS), rate),
             Kind::CarrierJunk => (scaled(identities / JUNK_SQUEEZE), rate * JUNK_SQUEEZE),
             Kind::FlightJam => (JAMMER_LINKS, rate),

@@ -57,7 +57,7 @@ use super::watcher::POLL_PERIOD;
 use super::{Begun, LoadError, Run, closing, sender};
 
 /// The attacks of the benchmark, besides pins, cycles and the reorganization.
-pub const ATTACKS: [Kind; 24] = [
+pub const ATTACKS: [Kind; 29] = [
     Kind::Bumps,
     Kind::BumpsUnderpaying,
     Kind::BumpsSplit,
@@ -68,6 +68,11 @@ pub const ATTACKS: [Kind; 24] = [
     Kind::WithholdRoute,
     Kind::CarrierDrops,
     Kind::CarrierLies,
+    Kind::FeedWithholds,
+    Kind::FeedStalls,
+    Kind::FeedLies,
+    Kind::FeedJunk,
+    Kind::FeedSlots,
     Kind::DoorSignatures,
     Kind::DoorQuotes,
     Kind::TwinSignatures,

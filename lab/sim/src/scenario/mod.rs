@@ -6,6 +6,7 @@ mod faults;
 mod full_pools;
 mod group;
 mod healing;
+mod lag;
 mod payments;
 mod pins;
 mod reorg;
@@ -24,6 +25,7 @@ use self::faults::Faults;
 use self::full_pools::FullPools;
 use self::group::Group;
 use self::healing::Healing;
+use self::lag::Lag;
 use self::payments::Payments;
 use self::pins::Pins;
 use self::reorg::Reorg;
@@ -67,6 +69,7 @@ impl Scenario {
             Self::Droppers => scripts.push(Box::new(OneHonestRelay { selective_every: 1 })),
             Self::BadBuilders => scripts.push(Box::new(BadBuilders)),
             Self::SharedIsland => scripts.push(Box::new(SharedIsland::default())),
+            Self::Feeds | Self::HostileFeeds => scripts.push(Box::new(Lag::default())),
             Self::Spies => scripts.push(Box::new(Spies::default())),
             Self::Squeeze => scripts.push(Box::new(Squeeze::default())),
             Self::Census => scripts.push(Box::new(Census::default())),

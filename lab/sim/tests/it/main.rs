@@ -82,6 +82,22 @@ fn hostile_carriers_are_relied_on_and_junk_gets_as_far_as_the_builders() {
     }
 }
 
+#[test]
+fn feeds_reach_nearly_every_relay_from_a_cold_start_and_hostile_upstreams_are_left() {
+    let size = "--nodes 160 --builders 3 --tx-per-s 20";
+    let (calm, attacked) = rayon::join(
+        || assert_passes(&format!("feeds {size} --seconds 8")).figures,
+        || assert_passes(&format!("hostile-feeds {size} --seconds 25")),
+    );
+    assert!(calm["share_fed_at_the_end"] > 0.97 && calm["lag_p99_s"] < 2.0, "{calm:?}");
+    for name in ["packages_withheld", "packages_stalled", "routes_invented", "orphans_made"] {
+        assert!(attacked.attackers.of(name) > 0, "no {name}: {attacked}");
+    }
+    for name in ["upstreams_left_withholding", "upstreams_left_late", "upstreams_left_for_junk"] {
+        assert!(attacked.figures[name] > 0.0, "no {name}: {attacked}");
+    }
+}
+
 /// Gossip let such spies name 88% of the sources.
 #[test]
 fn carriers_hide_a_payments_source_from_most_spies() {
