@@ -34,7 +34,9 @@ fn holders(rig: &Rig, tx: &Tx) -> usize {
 fn a_herd_that_slow_builders_are_answering_stays_off_the_carriers() {
     let mut rig = operator_and_a_carrier();
     rig.carries_gossip = false;
-    rig.hosts[..MANY].iter_mut().for_each(|it| it.signature_time = Duration::from_millis(6));
+    for builder in rig.hosts[..MANY].iter_mut().step_by(2) {
+        builder.signature_time = Duration::from_millis(10);
+    }
     let herd = send_herd(&mut rig, 1..601);
     run_ms(&mut rig, 10_000);
     assert!(herd.iter().all(|tx| holders(&rig, tx) == MANY));
