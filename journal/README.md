@@ -17,6 +17,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Late payments](late-payments.md) | Builders read each other's payments among the rescues, which made both late. Payments now have their own share, the best go first, and renewals last. |
 | [A herd on a shared host](shared-hosts.md) | Gossip has its own verifiers. Where nodes share a host, each has one, at low priority. Holding gossip back lost. |
 | [Cold coins](cold-coins.md) | The benchmarks spend confirmed coins, and other threads read them ahead: always for a batch of calls, and for peers while the disk is slow. |
+| [An operator short of CPU](starved-operators.md) | A large herd stays off the carriers, and its questions wait until it is saved. What else its main thread does is flat. |
 | [Herds](herds.md) | When thousands of channels close at once, offers and receipts go in batches, and a builder that keeps up is not asked again. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. *[One loop](one-loop.md) now keeps its receipts true.* |
 | [Heartbeats](heartbeats.md) | Builders sign their tips and prices over the askers' nonces. That one word gives freshness, readiness, the going price and a ladder's count of blocks. |

@@ -36,6 +36,8 @@ That is the difference from `verifier_niceness`, which [failed under attack](her
 
 These are builds without LTO, and compilers had much of the same cores, so only the order means anything. The builders shared the cores and the setting too, which they do not in a large run.
 
+**The first version had a leak.** A carried payment waited for gossip's check of its copy, and so for the thread that gives way. It is now verified by itself, as a rescue already was.
+
 ## Earlier trials
 
 On six cores, with `--nodes 18 --builders 2 --rate 500`:
