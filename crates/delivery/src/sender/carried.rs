@@ -7,6 +7,7 @@ use ferro_wire::{LinkId, Moment};
 use rand::Rng;
 
 use super::Sender;
+use super::retries::first_wait;
 use crate::Context;
 use crate::builders::is_most;
 use crate::contents::{question_about, request_bytes};
@@ -157,6 +158,14 @@ impl Sender {
                 && let Some((id, wanted)) = self.lacked[prospect][urgency]
                     .pop(|id, _| self.parcels[&id].contents.cost_bytes())
             {
+                // A copy that is no longer needed earns no refund, and would hold up the rest.
+                let Parcel { answers, is_new, .. } = &*self.parcels[&id];
+                let ([direct, wanted], is_new) =
+                    (self.ways(id, wanted & !answers.holding, cx.now), *is_new);
+                self.courier.offer_again(id, direct & !wanted, Prospect::ALL[prospect]);
+                if wanted == 0 {
+                    continue;
+                }
                 // Builders pass on a payment that their pools take, in batches.
                 let is_wide = urgency == 1
                     || self.builders.may_fan_out(cx.now)
@@ -169,6 +178,10 @@ impl Sender {
                 (attempt.silent, attempt.resent) =
                     (attempt.silent | wanted, attempt.resent | wanted);
                 attempt.is_lacked = true;
+                // The silence that came before was about a question. This copy has its own time for an answer.
+                if !is_new && attempt.silent == wanted {
+                    attempt.retry_at = attempt.retry_at.max(cx.now + first_wait(urgency == 1));
+                }
             }
         }
         self.send_questions(cx);
