@@ -11,8 +11,8 @@ use crate::StartError;
 
 const FILE: &str = "format";
 /// Raise the number in any release that stores what the release before it cannot read.
-const FORMAT: &[u8] = b"ferro data 2\n";
-const EARLIER: &[u8] = b"ferro data 1\n";
+const FORMAT: &[u8] = b"ferro data 3\n";
+const EARLIER: [&[u8]; 2] = [b"ferro data 1\n", b"ferro data 2\n"];
 
 /// The file, which a full disk may refuse at the start.
 pub(super) struct Format {
@@ -24,8 +24,8 @@ impl Format {
     /// Refuses a directory of a later format, before anything in it is changed. One with no intact file is taken
     /// for that of an earlier release.
     pub(super) fn check(dir: &Arc<DataDir>) -> Result<Self, StartError> {
-        let found = dir.recall(FILE).unwrap_or_else(|| EARLIER.to_vec());
-        if found != FORMAT && found != EARLIER {
+        let found = dir.recall(FILE).unwrap_or_else(|| EARLIER[0].to_vec());
+        if found != FORMAT && !EARLIER.contains(&&found[..]) {
             let found = String::from_utf8_lossy(&found).trim().to_owned();
             return Err(StartError::LaterFormat(dir.path().into(), found));
         }
