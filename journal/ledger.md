@@ -62,7 +62,7 @@ It reads a store's records and rows as facts, without their flags. A wanted reco
 | [Rungs without members lose their call](bugs/rungs-without-members-lose-their-call.md) | A bug of a fix, fixed. |
 | [An abandoned record hides a beaten ancestor](bugs/abandoned-record-hides-a-beaten-ancestor.md) | A bug of the node, fixed. It was the cause of those 16. |
 | [A rival makes a wanted parent beaten](bugs/rival-makes-a-wanted-parent-beaten.md) | A bug of the node, fixed but for [one form](bugs/rival-makes-an-abandoned-parent-beaten.md). It took 90,000 steps of fresh seeds. |
-| [A repeat after a loss ends a restored bump](bugs/repeat-after-a-loss-ends-a-restored-bump.md) | A bug of the node, open until stage 5. |
+| [A repeat after a loss ends a restored bump](bugs/repeat-after-a-loss-ends-a-restored-bump.md) | A bug of the node, fixed by judging those endings again. |
 | Under a wrong clock, a disarming can have a lower stamp than the firing before it | Cured by stage 2. But a record keeps only its last firing, so until stage 4 the audit does not ask whether it was disarmed. |
 | Two bumps of one record can have the same stamp | Cured by stage 2. |
 | A group's lost entries come before the resumed group's, whatever the stamps | The node is right, and its stamps are not. One story runs without it. |

@@ -160,3 +160,5 @@ Ten more were looser. Nine have been tightened since. The tenth is `without_hist
 The review had asked the old member itself to end the ladder. It does not: it stops at the first entry that it cannot read, as [that bug's page](bugs/old-member-pays-a-ladder-that-was-bumped.md) says, and the gateway is `degraded`.
 
 The histories' checker also [learned four rules](runs/histories.md#with-the-stricter-checker) from false alarms. The tower's model learned one from seed 500475. A ladder had fired, was armed again with other `blocks` while its parent was gone, and was then disarmed. The node keeps the `blocks` that had fired, since the wallet has taken the others back. The model now demands that, and the specification says it.
+
+The restores' model had let a repeat after a loss end any record, which covered [a bug](bugs/repeat-after-a-loss-ends-a-restored-bump.md). It now allows that only for a row that was armed since the loss, and only until the first call is restored. Where a backup has left the first call out as outbid, the repeat may end only what was saved since the loss.

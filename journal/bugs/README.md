@@ -8,12 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-720 of 743 are fixed, and 13 are physical limits.
+721 of 743 are fixed, and 13 are physical limits.
 
 ## Open
 
 - If a node's clock was once fast, then until that time has come its backup or store can end later calls that a stand-in or a new machine has acknowledged. Have wallets send those again after the restore or merge. ([Details](one-fast-stamp-outranks-another-stores-later-calls.md))
-- After a lost disk, an old ladder that is sent again before the restore can end its own bump. Restore first, or send the bump again too. ([Details](repeat-after-a-loss-ends-a-restored-bump.md))
 - If a block has conflicted a package, a bump that also spends a coin of its dead member ends the package, but a member that it beats is still offered. Abandon that member. ([Details](bump-of-a-conflicted-record-spares-its-remainder.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -81,7 +80,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [records-grow-in-a-reorganization](records-grow-in-a-reorganization.md) | 1 | lost data, crash or hang, security | fixed |
 | [refill-never-finishes](refill-never-finishes.md) | 1 | lost data, broken promise | fixed |
 | [refilled-member-revives-a-disarmed-record](refilled-member-revives-a-disarmed-record.md) | 1 | lost data | fixed |
-| [repeat-after-a-loss-ends-a-restored-bump](repeat-after-a-loss-ends-a-restored-bump.md) | 1 | lost data | **open** |
+| [repeat-after-a-loss-ends-a-restored-bump](repeat-after-a-loss-ends-a-restored-bump.md) | 1 | lost data | fixed |
 | [repeat-drops-saved-ancestors](repeat-drops-saved-ancestors.md) | 1 | lost data | fixed |
 | [repeat-keeps-a-forged-rung](repeat-keeps-a-forged-rung.md) | 1 | lost data, wrong answer | fixed |
 | [repeat-of-a-ladder-ends-its-bump](repeat-of-a-ladder-ends-its-bump.md) | 1 | lost data | fixed |

@@ -1,10 +1,10 @@
 # repeat-after-a-loss-ends-a-restored-bump
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** the audit of stored endings against the ledger's rules
-- **Tests:** `a_ladder_that_is_sent_again_after_a_loss_ends_no_restored_bump`
+- **Tests:** `a_ladder_that_is_sent_again_after_a_loss_ends_no_restored_bump`, `a_restore_revives_nothing_that_another_call_has_ended_too`, `a_later_backup_s_abandonment_makes_a_seeming_repeat_a_first_call_again`, `restores_leave_what_one_node_would_hold`, `ladder_that_is_sent_again_after_a_loss_ends_no_restored_bump`
 
 ## How it showed
 
@@ -14,10 +14,23 @@ A wallet submits a ladder, and bumps it with a dearer one. The node loses its di
 
 The emptied node cannot know that the call is [a repeat](repeat-of-a-ladder-ends-its-bump.md). It learns that from the backup's copy of the old ladder, but the dearer bump comes first in the file, and an ending is stored for good.
 
-## What would fix it
+Two more causes hid behind that one. If the bump had the same coins, the backup left the old ladder out, as outbid. And only a live copy could show that a call was a repeat.
 
-Endings that are derived, as in [the ledger](../ledger.md), whose `any_order_gives_the_same` covers this. To revive the bump in today's code would need to know what had ended it, which is not stored.
+## Fix
 
-## Known issue
+[The ledger's](../ledger.md) rule, that a repeat supersedes nothing, now holds in any order of imports.
 
-After a lost disk, an old ladder that is sent again before the restore can end its own bump. Restore first, or send the bump again too.
+- Any earlier copy that was not abandoned makes a call a repeat, even a superseded one.
+- The write that marks the repeat also [saves again](../../crates/saved/src/calls/revival.rs) what only that call had superseded. What ended a record is not stored, so its later kin are asked again.
+- A later backup may show that the copy was abandoned before the call. The call is then a first one again, and ends what it should have. Without that, fresh seeds of the model failed within seconds in each of four runs.
+- A backup keeps an outbid record if a ladder, a firing or an abandonment came after it, or if anything is armed. It takes one of those for a later record to pay less.
+
+## Cost
+
+A record that only a backup has made a repeat keeps one more stamp, in ten bytes: that of its own first call, which a ledger would have as a fact.
+
+Where wallets use ladders or armings, a backup has nearly every superseded record that its node has: up to 256 for each loop of bumps, until blocks bury them. To keep only those that could end something would mean reading every record and row twice.
+
+## What is left
+
+An armed row is deleted as it ends. So one that was armed since the loss, and that the repeat ended before the restore, stays ended. An earlier release's backup may lack the old ladder.

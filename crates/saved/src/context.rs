@@ -15,6 +15,8 @@ use super::disk::sightings::Sightings;
 use super::ladder::base::Heights;
 use super::ladder::goal::Goal;
 use super::log::Log;
+use super::record::Record;
+use super::stamps::Timestamp;
 
 /// The parts of the node that saved packages work on.
 pub struct Context<'a> {
@@ -98,6 +100,14 @@ impl Context<'_> {
     pub(crate) fn fit_to_group(&self, goal: &mut Goal, sightings: &mut Option<Box<Sightings>>) {
         if self.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
             (*goal, *sightings) = (Goal::Rung, None);
+        }
+    }
+
+    /// The same for all of a record.
+    pub(super) fn fit_record_to_group(&self, record: &mut Record) {
+        self.fit_to_group(&mut record.goal, &mut record.sightings);
+        if self.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
+            record.repeated_at = Timestamp(0);
         }
     }
 

@@ -54,6 +54,9 @@ pub(super) struct Record {
     pub(super) timestamp: Timestamp,
     /// If it repeats a record that was still wanted, when that was first asked for. Otherwise 0.
     pub(super) repeats_since: Timestamp,
+    /// The stamp of the next submission after that, or 0 if none is known. It becomes the first call if a backup brings
+    /// an abandonment from between the two.
+    pub(super) repeated_at: Timestamp,
     /// Only one from an earlier release has this.
     pub(super) seen: Option<Seen>,
     /// In a group, the last entry of the log that its call knew of.
@@ -223,6 +226,7 @@ impl Record {
         Self {
             timestamp,
             repeats_since: Timestamp(0),
+            repeated_at: Timestamp(0),
             seen: None,
             after: None,
             lost_after: 0,
@@ -275,6 +279,16 @@ impl Record {
     /// The same for the first of its repeats.
     pub(super) fn first_called_at(&self) -> Timestamp {
         if self.repeats_since == Timestamp(0) { self.called_at() } else { self.repeats_since }
+    }
+
+    /// Makes it a repeat of `earlier`, or else a first call.
+    pub(super) fn repeat(&mut self, earlier: Option<&Self>) {
+        self.repeats_since = earlier.map(Self::first_called_at).unwrap_or_default();
+        self.repeated_at = match earlier {
+            Some(earlier) if earlier.repeats_since > Timestamp(0) => earlier.repeated_at,
+            Some(_) if self.fuse.is_none() => self.timestamp,
+            _ => Timestamp(0),
+        };
     }
 
     /// Whether its wallet can have meant it to end an armed record, which has `awaited` these parents.

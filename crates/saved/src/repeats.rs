@@ -1,9 +1,11 @@
 //! Which calls are repeats. Such a call [ends](super::supersede) only what its first call could have ended.
 
+use std::ops::RangeBounds;
+
 use super::catalog::{Entry, RecordSlot};
 use super::record::{Record, RecordKind};
 use super::records::Records;
-use crate::StorageError;
+use crate::{StorageError, Timestamp};
 
 impl Records {
     /// Makes the record of a call a repeat, if it is one. A call in doubt may never take effect, so only one that
@@ -17,8 +19,7 @@ impl Records {
         copies.retain(|(slot, copy)| {
             self.is_repeatable(*slot, copy) && (is_parked || !self.catalog[*slot].is_in_doubt)
         });
-        record.repeats_since =
-            copies.iter().map(|(_, copy)| copy.first_called_at()).min().unwrap_or_default();
+        record.repeat(copies.iter().map(|(_, it)| &**it).min_by_key(|it| it.first_called_at()));
         Ok(())
     }
 
@@ -26,12 +27,21 @@ impl Records {
     /// abandonment does.
     pub(super) fn is_repeatable(&self, slot: RecordSlot, record: &Record) -> bool {
         let entry = &self.catalog[slot];
-        let abandons = |other: &Entry| {
-            other.kind == RecordKind::Abandonment && other.timestamp > entry.timestamp
-        };
         entry.is_wanted()
             || entry.is_superseded
                 && !entry.is_abandoned
-                && record.names().all(|txid| self.named(txid, abandons).next().is_none())
+                && !self.is_abandoned_in(record, entry.timestamp.next()..)
+    }
+
+    /// Whether an abandonment with a stamp in `span` names one of a record's transactions.
+    pub(super) fn is_abandoned_in(
+        &self,
+        record: &Record,
+        span: impl RangeBounds<Timestamp>,
+    ) -> bool {
+        let abandons = |entry: &Entry| {
+            entry.kind == RecordKind::Abandonment && span.contains(&entry.timestamp)
+        };
+        record.names().any(|txid| self.named(txid, abandons).next().is_some())
     }
 }

@@ -14,14 +14,14 @@ use super::catalog::Entry;
 use super::disk::SavedReader;
 use super::disk::format::{Body, RecordState};
 use super::listing::{Listed, rank_of};
-use super::record::Submitter;
+use super::record::{RecordKind, Submitter};
 use super::records::Records;
 use super::shared::SharedView;
 use super::watch::{WatchExport, WatchSnapshot};
-use crate::StorageError;
+use crate::{StorageError, Timestamp};
 
 /// The records of one moment. An ended one is left out only if another does all that it would in a restore: end its
-/// own live copy, what its call ended, and the armed rows that it bumped.
+/// own live copy, what its call ended, and the armed rows that it bumped, and show that a later call repeats it.
 #[derive(Debug)]
 pub struct Snapshot {
     entries: Vec<Entry>,
@@ -50,8 +50,10 @@ impl Snapshot {
     /// But remainders follow the conflicted records, by which alone a node can tell that they were abandoned.
     /// And the records that tell a child of its beaten parent go first, or that parent would be offered meanwhile.
     pub fn sort(&mut self) {
-        let outbid = self.take_outbid();
-        let beaten = self.with_descendants(outbid);
+        let at_stake_below = self.last_chance_to_pay_less();
+        let mut outbid = self.take_outbid();
+        let beaten = self.take_with_descendants(&mut outbid);
+        self.entries.extend(outbid.into_iter().filter(|entry| entry.timestamp < at_stake_below));
         let telling = BTreeSet::from_iter(beaten.iter().map(family));
         self.entries.extend(beaten);
         self.entries.sort_by_cached_key(|entry| {
@@ -65,6 +67,17 @@ impl Snapshot {
             )
         });
         self.watches.sort();
+    }
+
+    /// A record that is sent again after a loss would supersede a later one that pays less, unless the backup shows
+    /// that it is a repeat. It takes a ladder, an arming or an abandonment for a later one to pay less.
+    fn last_chance_to_pay_less(&self) -> Timestamp {
+        let is_chance = |entry: &&Entry| {
+            matches!(entry.kind, RecordKind::Ladder | RecordKind::Abandonment) || entry.was_armed
+        };
+        let stamps = self.entries.iter().filter(is_chance).map(|entry| entry.timestamp);
+        let of_rows = self.watches.has_armed().then_some(Timestamp(u64::MAX));
+        stamps.chain(of_rows).max().unwrap_or_default()
     }
 
     /// Most superseded records have a later one that pays more for the same coins, and so stands for them.
@@ -88,7 +101,7 @@ impl Snapshot {
 
     /// Those of the `outbid` records of which a wanted one has a member among its ancestors, and has not noted it as
     /// [beaten](super::record::Record::beaten). It would learn that from them.
-    fn with_descendants(&self, mut outbid: Vec<Entry>) -> Vec<Entry> {
+    fn take_with_descendants(&self, outbid: &mut Vec<Entry>) -> Vec<Entry> {
         let mut ancestors = BTreeSet::<Txid>::new();
         let heirs = self.entries.iter().filter(|entry| entry.is_wanted() && entry.has_ancestors);
         for Body { record, .. } in heirs.filter(|_| !outbid.is_empty()).flat_map(|it| self.body(it))
@@ -107,13 +120,13 @@ impl Snapshot {
             bump.record.names().for_each(|txid| _ = ancestors.remove(&txid));
         }
         // The latest that has each is enough.
-        outbid.retain(|entry| {
+        let telling = outbid.extract_if(.., |entry| {
             let count = ancestors.len();
             let body = (count > 0).then(|| self.body(entry).ok()).flatten();
             body.iter().flat_map(|it| it.record.names()).for_each(|it| _ = ancestors.remove(&it));
             ancestors.len() < count
         });
-        outbid
+        telling.collect()
     }
 
     /// How many records there are.

@@ -44,7 +44,7 @@ impl Export {
         record_state: RecordState,
         ancestors: Vec<Txid>,
     ) -> Self {
-        record.is_imported = false;
+        (record.is_imported, record.repeated_at) = (false, Timestamp(0));
         let txids = record.txids(record_state.progress.shown.into()).collect();
         let rungs = record.rungs().iter().map(|rung| &rung.child).map(Tx::txid).collect();
         let (is_remainder, beaten) = (record.is_remainder, record.beaten.to_vec());

@@ -116,5 +116,21 @@ def restore_keeps_a_justice_that_has_fired_since_the_loss():
     justice_outlasts_the_restore(False)
 
 
+@case
+def ladder_that_is_sent_again_after_a_loss_ends_no_restored_bump():
+    for coins in [coin(1)], [coin(1), coin(2)]:
+        with Net(relays=1) as (builder, relay):
+            pair(builder, relay)
+            old, new, file = rungs(coin(1)), [Tx(coins, fee) for fee in (3_000, 3_000_000)], builder.dir / "backup.jsonl"
+            for ladder in old, new:
+                need(relay.submitladder([], [it.hex for it in ladder], 500)["package_msg"] == "success", "it was refused")
+            done(packages(relay, "backup", file))
+            restart([relay], 0, "saved")
+            need(relay.submitladder([], [it.hex for it in old], 500)["package_msg"] == "success", "the repeat was refused")
+            said = done(packages(relay, "restore", file))
+            relay.kill()
+            promise(state(relay.again().reaches(1), new[0]) != -5, f"after {said!r} the bump is -5")
+
+
 if __name__ == "__main__":
     run_cases()

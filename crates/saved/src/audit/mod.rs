@@ -23,8 +23,6 @@ pub struct Audit {
     values_sat: BTreeMap<OutPoint, u64>,
     /// The calls whose endings need no more cause: one was found, or a backup had them so.
     ended: BTreeSet<Arc<Fact>>,
-    /// Whether a restore has been under way since the last check.
-    is_restoring: bool,
     /// The rows that had ended at the last check. A row's deletion follows its ending, so it may be seen once.
     lingering: BTreeSet<Arc<Fact>>,
 }
@@ -60,26 +58,11 @@ impl Audit {
         reading.add_record(import);
         self.remember(&reading, chain);
         self.ended.extend(reading.stored.into_iter().filter(|it| !it.is_wanted).map(|it| it.call));
-        self.note_restore();
-    }
-
-    /// The same for rows.
-    pub fn note_restore(&mut self) {
-        self.is_restoring = true;
     }
 
     /// Remembers what a node has stored. It need not be at rest.
     pub fn note(&mut self, exports: &[Vec<u8>], chain: &dyn ChainView) {
-        let reading = self.read(exports, chain);
-        // An ending is stored for good, though the rest of a restore may show that its cause was a repeat. That is
-        // the open bug `repeat-after-a-loss-ends-a-restored-bump`.
-        if self.is_restoring {
-            let present = Facts::from_iter(reading.facts.iter().cloned());
-            let has_ended = |it: &Stored| {
-                !it.is_wanted && !standing(&it.call, &present).parts.contains(it.whole())
-            };
-            self.ended.extend(reading.stored.into_iter().filter(has_ended).map(|it| it.call));
-        }
+        self.read(exports, chain);
     }
 
     /// The same for a node that is at rest, whose records must then stand as the rules say.
@@ -89,7 +72,6 @@ impl Audit {
         chain: &dyn ChainView,
     ) -> Result<(), Disagreement> {
         let reading = self.read(exports, chain);
-        self.is_restoring = false;
         let present = Facts::from_iter(reading.facts.iter().cloned());
         let lingered = std::mem::take(&mut self.lingering);
         for stored in &reading.stored {

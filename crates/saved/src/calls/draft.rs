@@ -501,7 +501,7 @@ fn has_verified(record: &Record, txs: &[Tx]) -> bool {
 pub(super) fn body_of(mut record: Record, cx: &Context<'_>) -> (Body, bool) {
     record.sightings = sightings_of(&record, cx.pool, cx.chain);
     // It may be parked, and then reach an older leader in a note.
-    cx.fit_to_group(&mut record.goal, &mut record.sightings);
+    cx.fit_record_to_group(&mut record);
     let (whole, is_partial) = recently_confirmed(&record, cx.chain);
     (Body::new(record, EncodedTxs::new(&whole)), is_partial)
 }

@@ -2,6 +2,7 @@
 
 use super::draft::{PendingRecord, Then};
 use super::relations::Handle;
+use super::revival::revived;
 use super::survey::Survey;
 use super::witnesses::keep_lighter;
 use crate::StorageError;
@@ -21,7 +22,7 @@ pub(super) struct Save {
     pub repeats: Option<Handle>,
 }
 
-/// The [remainders](crate::remainder) that a draft leaves. Nearly always there are none. A record
+/// The [remainders](crate::remainder) that a draft leaves, and what it [revives](super::revival). Nearly always there are none. A record
 /// stays whole, and is not ended, if they would otherwise be more than `most`. What the draft itself takes
 /// over keeps its lighter witness.
 pub(super) fn remainders(
@@ -32,6 +33,17 @@ pub(super) fn remainders(
 ) -> Result<Vec<Save>, StorageError> {
     let (records, mut saves) = (&reconciler.records, Vec::new());
     if let Then::Import { parts, .. } = then {
+        if let Some(copy) = relations.repeats.and_then(|copy| copy.slot(&records.catalog)) {
+            for slot in revived(&body.record, copy, reconciler, cx)?.into_iter().take(most) {
+                let Body { record, confirmed_ancestors, .. } = records.read(slot)?;
+                let record_state = reconciler.record_state(slot, cx.chain);
+                saves.push(Save {
+                    body: Body::new(record, confirmed_ancestors),
+                    record_state: RecordState { is_superseded: false, ..record_state },
+                    repeats: Some(Handle::of(slot, &records.catalog)),
+                });
+            }
+        }
         save_parts(parts.clone(), (&body.record, *record_state), &mut saves, reconciler, cx)?;
     }
     if body.record.kind() == RecordKind::Abandonment {

@@ -261,7 +261,7 @@ fn save_and_offer(
         let catalog = &reconciler.records.catalog;
         if catalog[slot].is_wanted() || held.is_of_a_call() {
             fuse.is_judged = held.is_of_a_call();
-            body.record.repeats_since = held.first_called_at();
+            body.record.repeat(Some(&held));
         }
     }
     let records = &mut reconciler.records;

@@ -25,7 +25,7 @@ use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind, Terms};
 use crate::records::Records;
 use crate::transfer::Import;
-use crate::{Reply, StorageError};
+use crate::{Reply, StorageError, Timestamp};
 
 /// Which records came before and after one from a backup.
 pub(super) fn survey(
@@ -64,8 +64,7 @@ fn survey_beside(
         _ if entry.index() <= record.lost_after => false,
         Some((slot, _)) if catalog[*slot].serial == entry.serial => own.is_idle(),
         _ if is_surely_later(entry) => true,
-        _ => is_later_by_arming(entry, (record, own.is_idle()), &reconciler.records)
-            .unwrap_or_else(|| entry.recency() >= own.recency()),
+        _ => is_later_than(entry, (record, &own), &reconciler.records),
     };
     let mut survey = Survey::of(record, &is_later, reconciler, cx)?;
     let is_abandoned = record_state.is_abandoned
@@ -93,6 +92,16 @@ fn is_disarmed(entry: &Entry, record: &Record, records: &Records) -> bool {
         && !record.is_remainder
         && record.fuse.as_ref().is_some_and(|fuse| fuse.funding.is_some())
         && record.names().all(|txid| records.named(txid, is_abandonment).next().is_none())
+}
+
+/// Whether `entry` came after a record, which has the entry `own`, by their stamps alone.
+pub(super) fn is_later_than(
+    entry: &Entry,
+    (record, own): (&Record, &Entry),
+    records: &Records,
+) -> bool {
+    is_later_by_arming(entry, (record, own.is_idle()), records)
+        .unwrap_or_else(|| entry.recency() >= own.recency())
 }
 
 /// Whether `entry` came after `import`, if one has fired and the other repeats it or may end it. The arming
@@ -179,7 +188,7 @@ pub(super) fn draft(
 }
 
 /// A later `copy` takes an import's place, and undoes nothing else of its call. So that copy is saved again if the
-/// import ends other records, has more ancestors, a lighter witness or a higher rung, makes it a repeat, or shows that it
+/// import ends other records, has more ancestors, a lighter witness or a higher rung, moves its first call, or shows that it
 /// was right to fire.
 fn merge(
     (Import { body: import, record_state }, survey): (&Import, &Survey),
@@ -193,16 +202,14 @@ fn merge(
         && add_ancestors(&mut held, import, records)
             | keep_lighter(&mut held.record, &import.record, cx);
     let (record, earlier) = (&mut held.record, &import.record);
-    let is_repeat = !record_state.is_idle()
-        && survey.ended_by.is_none_or(|by| by == copy)
-        && entry.kind != RecordKind::Abandonment
-        && !record.is_remainder
-        && (record.is_of_a_call() || earlier.is_of_a_call())
-        && earlier.first_called_at() < record.first_called_at();
-    if is_repeat {
-        record.repeats_since = earlier.first_called_at();
-        record.goal = earlier.goal.repeated(record.goal);
-        record.fuse.iter_mut().for_each(|fuse| fuse.is_judged = true);
+    let first_called_at = record.first_called_at();
+    correct_first_call(record, (earlier, *record_state), records);
+    let mut relations = survey.relations(catalog);
+    if record.first_called_at() > first_called_at {
+        let is_later = |other: &Entry| is_later_than(other, (record, entry), records);
+        let mut ends = Survey::of(record, &is_later, reconciler, cx)?.relations(catalog).ends;
+        ends.retain(|end| !relations.ends.contains(end));
+        relations.ends.append(&mut ends);
     }
     let is_borne_out = entry.is_wanted()
         && catalog.is_made_here(entry)
@@ -214,7 +221,7 @@ fn merge(
         && earlier.called_at() >= record.first_called_at()
         && reconciler.ladders.get(copy).is_some_and(|own| progress.is_above(&own.progress));
     let is_news = has_grown || has_climbed || is_borne_out;
-    if !is_news && !is_repeat && survey.ends.is_empty() {
+    if !is_news && record.first_called_at() == first_called_at && relations.ends.is_empty() {
         return Ok(None);
     }
     if is_borne_out {
@@ -224,7 +231,37 @@ fn merge(
     if has_climbed {
         draft.record_state.progress = progress;
     }
-    Ok(Some(PendingRecord { relations: survey.relations(catalog), ..draft }))
+    Ok(Some(PendingRecord { relations, ..draft }))
+}
+
+/// Makes `record` a repeat of an imported `earlier` copy, unless that was abandoned in between. An old disk or an
+/// earlier backup may have lacked that abandonment, and then the second call becomes the first.
+fn correct_first_call(
+    record: &mut Record,
+    (earlier, record_state): (&Record, RecordState),
+    records: &Records,
+) {
+    let between = record.repeats_since..record.repeated_at;
+    if record_state.is_abandoned && between.contains(&earlier.called_at())
+        || !between.is_empty() && records.is_abandoned_in(record, between)
+    {
+        let repeated_at = std::mem::take(&mut record.repeated_at);
+        let is_first = repeated_at == record.timestamp;
+        record.repeats_since = if is_first { Timestamp(0) } else { repeated_at };
+    }
+    let is_repeat = !record_state.is_abandoned
+        && record.kind() != RecordKind::Abandonment
+        && !record.is_remainder
+        && (record.is_of_a_call() || earlier.is_of_a_call())
+        && earlier.first_called_at() < record.first_called_at()
+        && !records.is_abandoned_in(earlier, earlier.called_at()..record.first_called_at());
+    if is_repeat {
+        record.repeated_at =
+            if record.is_of_a_call() { record.first_called_at() } else { Timestamp(0) };
+        record.repeats_since = earlier.first_called_at();
+        record.goal = earlier.goal.repeated(record.goal);
+        record.fuse.iter_mut().for_each(|fuse| fuse.is_judged = true);
+    }
 }
 
 /// Gives `held` the ancestors that only `import` has, if they fit. Returns whether it has.

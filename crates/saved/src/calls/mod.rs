@@ -5,7 +5,7 @@
 //! | Wait for related calls | [`anteroom`] and [`mod@line`] |
 //! | Add remembered parents, and verify signatures | [`pairing`], [`refused`], and here |
 //! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`fee_cap`], [`witnesses`], [`strangers`], [`quota`] |
-//! | Find what it repeats and ends | [`horizon`], [`survey`], [`relations`] |
+//! | Find what it repeats and ends | [`horizon`], [`survey`], [`relations`], [`revival`] |
 //! | Make the [`effects`] durable | [`direct`] and [`grounds`] on a lone node, and [`member`] in a group |
 //! | Let them change the records | [`mod@apply`] |
 //!
@@ -28,6 +28,7 @@ mod quota;
 mod refused;
 mod relations;
 pub(super) mod request;
+mod revival;
 pub(super) mod salvage;
 mod sizes;
 mod stop;

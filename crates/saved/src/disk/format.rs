@@ -58,6 +58,7 @@ mod tag {
     pub const ARMING: u8 = 13;
     pub const GOAL: u8 = 14;
     pub const SIGHTINGS: u8 = 15;
+    pub const REPEATED_AT: u8 = 16;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -304,6 +305,8 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     extend(tag::IMPORTED, record.is_imported, &|_| {});
     let Timestamp(since) = record.repeats_since;
     extend(tag::REPEATS_SINCE, since > 0, &|value| _ = value.u64(since));
+    let Timestamp(repeated) = record.repeated_at;
+    extend(tag::REPEATED_AT, repeated > 0, &|value| _ = value.u64(repeated));
     if let Some(fuse) = &record.fuse {
         extend(tag::FUSE, true, &|value| {
             let CountStart { parents, least_height, locked_height } = &fuse.start;
@@ -344,6 +347,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
                 // Up to f7429a71, the index of that call may follow.
                 (len > size_of::<u64>()).then(|| value.varint()).transpose()?;
             }
+            tag::REPEATED_AT => record.repeated_at = Timestamp(value.u64()?),
             tag::PREMISE => {
                 let coin = read_coin(&mut value)?;
                 record.premise = Some(Box::new(Premise { coin, spender: value.txid()? }));

@@ -88,18 +88,70 @@ fn a_ladder_that_is_sent_again_ends_no_later_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug repeat-after-a-loss-ends-a-restored-bump")]
 fn a_ladder_that_is_sent_again_after_a_loss_ends_no_restored_bump() {
-    let (mut home, new) = (rig(), rungs(&[1, 2], &[3_000, 300_000]));
-    home.answer(ladder(&[parent()], &doubling()));
-    home.answer(ladder(&[parent()], &new));
-    let mut emptied = Rig { now: home.now, ..rig() };
-    emptied.answer(ladder(&[parent()], &doubling()));
-    for bytes in home.backup() {
-        let import = crate::Import::decode(&bytes).unwrap();
-        emptied.answer(Request::Import(Box::new(import)));
+    // With the same coins the bump has superseded the old ladder, and with one more both have stayed.
+    for (coins, is_reversed) in [(&[1][..], false), (&[1], true), (&[1, 2], false), (&[1, 2], true)]
+    {
+        let (mut home, new) = (rig(), rungs(coins, &[3_000, 300_000]));
+        home.answer(ladder(&[parent()], &doubling()));
+        home.answer(ladder(&[parent()], &new));
+        let mut backup = home.backup();
+        is_reversed.then(|| backup.reverse());
+        for mut emptied in lone_and_leader() {
+            emptied.take_key_of(&home);
+            emptied.answer(ladder(&[parent()], &doubling()));
+            emptied.restore(&backup);
+            let mut next = rig();
+            next.restore(&emptied.backup());
+            for mut rig in [emptied, next] {
+                assert_eq!(rig.offered_among(&new), Some(0), "{coins:?} {is_reversed}");
+            }
+        }
     }
-    assert!(emptied.state(&new[0]).is_some(), "known bug repeat-after-a-loss-ends-a-restored-bump");
+}
+
+#[test]
+fn a_restore_revives_nothing_that_another_call_has_ended_too() {
+    let new = rungs(&[1, 2], &[3_000, 300_000]);
+    let endings = [
+        Request::Abandon(new[0].txid()),
+        Request::Abandon(doubling()[0].txid()),
+        ladder(&[parent()], &rungs(&[1, 2], &[4_000, 400_000])),
+    ];
+    for ending in endings {
+        let mut home = rig();
+        [doubling(), new.clone()].iter().for_each(|it| _ = home.answer(ladder(&[parent()], it)));
+        let older = home.backup();
+        home.answer(ending.clone());
+        for mut emptied in lone_and_leader() {
+            emptied.take_key_of(&home);
+            emptied.answer(ladder(&[parent()], &doubling()));
+            emptied.restore(&[home.backup(), older.clone()].concat());
+            assert_eq!(emptied.state(&new[0]), None, "{ending:?}");
+        }
+    }
+}
+
+#[test]
+fn a_later_backup_s_abandonment_makes_a_seeming_repeat_a_first_call_again() {
+    let (before, since) = (rungs(&[1, 2], &[3_000, 300_000]), rungs(&[1, 3], &[5_000, 500_000]));
+    let mut home = rig();
+    [doubling(), before.clone()].iter().for_each(|it| _ = home.answer(ladder(&[parent()], it)));
+    let older = home.backup();
+    home.answer(Request::Abandon(doubling()[0].txid()));
+    let disks = [true, false].map(|is_old| lone_and_leader().map(|rig| (rig, is_old)));
+    for (mut emptied, is_old_disk) in disks.into_iter().flatten() {
+        is_old_disk.then(|| emptied.restore(&older));
+        emptied.take_key_of(&home);
+        for children in [doubling(), since.clone(), doubling()] {
+            emptied.answer(ladder(&[parent()], &children));
+        }
+        for (backup, held) in [(&older, [true, true]), (&home.backup(), [false, true])] {
+            emptied.restore(backup);
+            emptied.take_key_of(&home);
+            assert_eq!([&before, &since].map(|it| emptied.state(&it[0]).is_some()), held);
+        }
+    }
 }
 
 #[test]

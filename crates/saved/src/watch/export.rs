@@ -55,6 +55,10 @@ impl WatchSnapshot {
         self.starts = starts.chain(self.armed.members_from(Slot(0))).collect();
     }
 
+    pub fn has_armed(&self) -> bool {
+        !self.armed.is_empty()
+    }
+
     pub fn count(&self) -> usize {
         self.starts.len()
     }

@@ -136,12 +136,8 @@ impl History {
 
     pub fn call(&mut self, call: Call) -> CallId {
         let copy = self.setup.has_twin.then(|| repeat_of(&call));
-        match &call {
-            Call::Import(import) => {
-                self.audit.note_import(import, self.rig.node(self.setup.subject()).chain())
-            }
-            Call::Watch(_) => self.audit.note_restore(),
-            _ => {}
+        if let Call::Import(import) = &call {
+            self.audit.note_import(import, self.rig.node(self.setup.subject()).chain());
         }
         let id = self.rig.call(self.setup.subject(), call);
         self.sent.extend(copy.map(|copy| (id, copy)));

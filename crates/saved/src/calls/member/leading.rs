@@ -358,7 +358,7 @@ impl Calls {
     pub(super) fn propose(&mut self, mut entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
         if let LogEntry::Save { records, .. } = &mut entry {
             for (Body { record, .. }, _) in records {
-                cx.fit_to_group(&mut record.goal, &mut record.sightings);
+                cx.fit_record_to_group(record);
             }
         }
         let bytes = entry.encode();

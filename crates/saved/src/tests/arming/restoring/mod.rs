@@ -162,10 +162,17 @@ impl World {
     }
 }
 
+impl Drop for World {
+    fn drop(&mut self) {
+        // The audit knows neither the seed nor the story.
+        std::thread::panicking().then(|| eprintln!("{}", self.story.join(", ")));
+    }
+}
+
 fn run(seed: u64) -> Result<(), String> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let things = THINGS.choose_multiple(&mut rng, 1 + seed as usize % 3).copied().collect();
-    let (calls, story) = Default::default();
+    let (calls, story) = (Vec::new(), vec![format!("SEED {seed}")]);
     let mut world = World { rng, is_group: seed % 2 == 1, things, calls, story };
     let mut first = world.empty();
     world.call(&mut first, 2);
@@ -174,18 +181,20 @@ fn run(seed: u64) -> Result<(), String> {
     let (mut home, mut backups) = (world.old_disk(shared, &first), Vec::new());
     for number in 0..2 {
         world.call(&mut home, 3);
-        backups.push((number, home.backup()));
+        backups.push((number, world.calls.len(), home.backup()));
         world.story.push(format!("BACKUP {number}"));
     }
     let kept = if world.rng.random() { shared } else { 0 };
     world.story.push(format!("BACK TO {kept}"));
     let (mut rig, lost) = (world.old_disk(kept, &home), world.calls.len());
+    world.calls.push(Call::Restored(kept));
     backups.push(backups.choose(&mut world.rng).unwrap().clone());
     backups.shuffle(&mut world.rng);
-    for (number, backup) in &backups {
+    for (number, count, backup) in &backups {
         world.call(&mut rig, 2);
         world.story.push(format!("RESTORE {number}"));
         rig.restore(backup);
+        world.calls.push(Call::Restored(*count));
     }
 
     let models = Vec::from_iter(Model::outcomes(&world.calls, lost));

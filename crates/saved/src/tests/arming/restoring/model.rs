@@ -27,6 +27,8 @@ pub enum Call {
     Cheat,
     /// No call: the cheat is in the pool or the chain.
     Parent,
+    /// No call: the node has been given a disk or a backup that has had so many of the first calls.
+    Restored(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +94,7 @@ impl Model {
         for (now, call) in calls.iter().enumerate() {
             for mut model in std::mem::take(&mut models) {
                 models.extend(model.without_history((now, calls), lost));
+                models.extend(model.with_outbid_left_out((now, calls), lost));
                 models.extend(model.sparing((now, calls), lost));
                 model.take(now, *call);
                 match call {
@@ -107,28 +110,23 @@ impl Model {
 
     /// What else may come of a call that repeats a record from before the loss.
     fn without_history(&self, (now, calls): (usize, &[Call]), lost: usize) -> Vec<Self> {
-        let is_away = |since: Option<usize>| now >= lost && since.is_some_and(|since| since < lost);
+        let restored =
+            calls[..now].iter().map(|it| if let Call::Restored(count) = it { *count } else { 0 });
+        let away = restored.max().unwrap_or(0)..lost;
+        let is_away =
+            |since: Option<usize>| now >= lost && since.is_some_and(|it| away.contains(&it));
         let mut model = self.clone();
         model.take(now, calls[now]);
         match calls[now] {
-            // It may pass for a first call, and so bump what has been saved since its first, or armed since the loss.
+            // Until its first call is restored it passes for that, and a row that it ends meanwhile is gone.
             Call::Submit(new, has_cheat) if is_away(self.first_call((new, has_cheat))) => {
                 let mut models = vec![model.clone()];
                 for (key, state) in model.things {
-                    if matches!(state, State::Armed(since) if since >= lost && new.bumps(key.0))
-                        || matches!(state, State::Saved(_) if new.beats(key.0))
-                    {
+                    if matches!(state, State::Armed(since) if since >= lost && new.bumps(key.0)) {
                         let mut ended = models.clone();
                         ended.iter_mut().for_each(|model| model.supersede(key));
                         models.extend(ended);
                     }
-                }
-                // A backup need not have a superseded record.
-                if self.saved_since((new, has_cheat)).is_none() {
-                    let mut fresh = self.clone();
-                    fresh.superseded.remove(&(new, has_cheat));
-                    fresh.take(now, calls[now]);
-                    models.push(fresh);
                 }
                 models
             }
@@ -138,6 +136,28 @@ impl Model {
             }
             _ => Vec::new(),
         }
+    }
+
+    /// The same if the backups have left that record out, as outbid. They do so only if its repeat could end nothing
+    /// in them.
+    fn with_outbid_left_out(&self, (now, calls): (usize, &[Call]), lost: usize) -> Option<Self> {
+        let Call::Submit(new, has_cheat) = calls[now] else { return None };
+        let first = *self.superseded.get(&(new, has_cheat))?;
+        let is_outbid = calls[first..lost.max(first)].iter().any(|call| {
+            matches!(*call, Call::Submit(it, _) if it.beats(new) && it.fees_sat().1 > new.fees_sat().1)
+        });
+        let mut fresh = self.clone();
+        fresh.superseded.remove(&(new, has_cheat));
+        fresh.take(now, calls[now]);
+        let is_old = |state: &State| match *state {
+            State::Armed(since) | State::Saved(Saving { first: since, .. }) => {
+                (first..lost).contains(&since)
+            }
+        };
+        let keeps_old =
+            self.things.iter().all(|(key, it)| !is_old(it) || fresh.things.contains_key(key));
+        let is_absent = self.saved_since((new, has_cheat)).is_none();
+        (now >= lost && is_absent && is_outbid && keeps_old).then_some(fresh)
     }
 
     /// The same for a submission that spares what was saved before the loss.
@@ -204,7 +224,7 @@ impl Model {
             }
             Call::Disarm => self.things.retain(|_, state| matches!(state, State::Saved(_))),
             Call::Watch(is_watched) => self.is_watched = is_watched,
-            Call::Cheat | Call::Parent => {}
+            Call::Cheat | Call::Parent | Call::Restored(_) => {}
         }
     }
 
