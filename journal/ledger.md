@@ -69,11 +69,20 @@ It reads a store's records and rows as facts, without their flags. A wanted reco
 | A restore raises stamps, so that a call seems to repeat itself | Cured by stage 2. |
 | A fired record stays beside the row of its next arming | The ledger would have one awake call. Both come to the same. |
 
-Those five are the work of stages 2 and 4, and no new rules. The lost entries show that a ceiling beside each member's key is not enough: a resumed group never saw the stamps that it lost. That becomes part of the limit on wrong clocks.
+`RESTORE_SEEDS=10000..14000`, one seed to a process, had 14 failures before stage 2 and 9 after it. With the fix for repeats and a stricter model it has 6. Stage 5 should settle them:
+
+| Seeds | What disagrees |
+|---|---|
+| 10343, 13642 | A package is armed and then submitted after a loss. The node takes that for a repeat of a call from before the loss, and keeps a ladder or justice that the model or the audit would end. |
+| 11254 | A firing takes over the first call of an abandoned copy, so the audit reads a repeat as a first call. It is the only one that passed before, since the record that it rightly revives had stayed ended. |
+| 11233 | A restored disarming ends a firing, and is not stored since a later one is. The audit sees no cause. |
+| 11992, 13601 | The audit and the node differ on a remainder. Neither is traced. |
+
+The last five rows of the first table are the work of stages 2 and 4, and no new rules. The lost entries show that a ceiling beside each member's key is not enough: a resumed group never saw the stamps that it lost. That becomes part of the limit on wrong clocks.
 
 ## A fact's bytes
 
-Nothing writes these yet. They come with `ferro data 3`, in the one change of format. Integers are little-endian, and a list starts with its length as a varint.
+Nothing writes these yet. They need a change of format, or can join `ferro data 3` until that is released. Integers are little-endian, and a list starts with its length as a varint.
 
 | Field | Bytes | |
 |---|--:|---|
@@ -131,6 +140,6 @@ Each lands alone, passes every case, and leaves less code than it found. Run the
 | 6. The outbox | 3, 5 | A parked call is a command that goes to the leader's ordinary judge. | `rule`, `rule_own` |
 | 7. The specification | 4, 5 | Sections 4 and 5 shrink to under 2,700 words. | |
 
-Stage 3 was not taken now. An id must outlast a change of leader, so it has to be in the log's entries and in the records, and that is a change of format.
+Stages 3 to 7 are not begun. The directory is `ferro data 3` by now, but its records are still of version 7, with three more tags. For stage 3, an id must outlast a change of leader, so it has to be in the log's entries and in the records, and that is a change of format.
 
 The budget is 7,150 lines in place of 11,449. Users will notice four things. A merge from an unrelated store goes by stamps. A wrong clock can misorder a call that is made before a restore, if the key's directory was lost too. A stamp can be ahead of the clock, so no timer may read one. And a remainder is exported as its whole call.

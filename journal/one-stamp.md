@@ -23,6 +23,8 @@ It costs one write of 16 bytes to the page cache for each write of the store, on
 - A row of 5c6418f6 has no stamp. It follows the related records up to the highest stamp that this run has imported, since a backup has its records first.
 - The quota of ended records spared those whose stamps were within a minute of the clock. Stamps may now be ahead for good, so it also notes the highest stamp once a minute.
 
+While stamps are ahead of the clock they only count calls, and a stand-in would count on from the backup behind the node that made it. That [lost a justice](bugs/one-fast-stamp-outranks-another-stores-later-calls.md). So the calls after an import that is ahead of the clock begin ten minutes above it. Stamps that keep pace with the clock at an offset would cure that too, but would never come back to it.
+
 An import with a stamp above 2⁶² is refused. Every later call would have to follow it, and at the very top they would all tie.
 
 ## What it gives up
@@ -30,3 +32,21 @@ An import with a stamp above 2⁶² is refused. Every later call would have to f
 Two stores that have not seen each other are ordered only by their clocks. Before, a group's calls followed any other store's, and a lone node's followed a stamp that was still ahead of its clock. Four tests held those rules. They now make the later call after the import, or beside the same key, and the two for groups check both orders of the stamps.
 
 A node that cannot write beside its key warns of it, and has the same limit after a loss.
+
+## Checks and cost
+
+The 126 black-box cases of the pages on restores, arming, parking and remainders passed, and so did a group's upgrade from f7429a71 and 60 seeds each of `ferro sim group` and `ferro sim tower`. Two cases that need the program of 070efa2 were not run.
+
+Builds of the development profile, from before and after this change, took turns on four cores of a busy machine. `ferro bench-saved --packages 120000 --rate 1000 --seconds 10` ran six times for each, and `ferro bench-watch --channels 90000 --armed 200000 --cheats 500 --blocks 1 --block-interval 6 --rate 200` three times, with seeds from 7811 on. These are the ranges.
+
+| | Before | After |
+|---|--:|--:|
+| Packages saved a second | 8,800 to 12,000 | 8,400 to 12,400 |
+| CPU for a single call, µs | 474 to 512 | 418 to 528 |
+| Peak memory, MiB | 388 to 405 | 382 to 404 |
+| CPU of a start, s | 0.77 to 0.92 | 0.93 to 0.99 |
+| Records armed a second | 14,000 to 17,500 | 17,700 to 18,600 |
+| Bytes for each | 47 to 55 | 52 to 53 |
+| A killed member lists spends, s | 0.6 to 1.0 | 0.4 to 0.6 |
+
+A start took more CPU in all six pairs, by 2% to 21%. It does one more comparison for each record, which cannot explain that, and the cause was not found. Neither benchmark was run at its full size, or on a release build.

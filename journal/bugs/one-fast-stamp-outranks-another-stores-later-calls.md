@@ -4,12 +4,12 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** an independent attempt to break [the one stamp](../one-stamp.md)
-- **Cases:** `stand_ins_arming_outlasts_the_merge_although_a_clock_was_once_fast`, `arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast`
-- **Tests:** none
+- **Cases:** `arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast`
+- **Tests:** `a_stand_in_s_calls_follow_those_since_its_backup_although_a_clock_was_once_fast`
 
 ## Known issue
 
-If a node's clock was once fast, then until that time has come its backup or store can end later calls that a stand-in or a new machine has acknowledged. Have wallets send those again after the restore or merge.
+If a node's clock was once fast, then until that time has come its backup can end calls that a new machine acknowledged before the restore. Restore before wallets reconnect, or copy `node.key.*` with the key.
 
 ## How it showed
 
@@ -23,6 +23,10 @@ Both pass without the fast payment, and both pass at f7429a71.
 
 Every stamp follows the highest, so for that hour all of the node's stamps are ahead, and rise by a microsecond for each call. They then count calls, and tell no time. The stand-in counts on from the backup, and the node has counted further. Before, a fast stamp raised only those of related records.
 
-## What would fix it
+## The stand-in's form is fixed
 
-Stamps could keep pace with the clock, at an offset that a backup carries and a restore adopts. That was not tried, and cures only the stand-in's form.
+The calls after an import whose stamp is ahead of the clock begin ten minutes above it, which is more than its node counts meanwhile. That needs some record or row in the backup to be ahead. `stand_ins_arming_outlasts_the_merge_although_a_clock_was_once_fast` shows it on real processes.
+
+## What is left
+
+A new machine that has seen neither the ceiling nor the backup has only its clock. To put its calls behind the backup would mean changing their stamps, as f7429a71 did.

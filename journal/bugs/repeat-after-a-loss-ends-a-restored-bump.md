@@ -22,12 +22,12 @@ Two more causes hid behind that one. If the bump had the same coins, the backup 
 
 - Any earlier copy that was not abandoned makes a call a repeat, even a superseded one.
 - The write that marks the repeat also [saves again](../../crates/saved/src/calls/revival.rs) what only that call had superseded. What ended a record is not stored, so its later kin are asked again.
-- A later backup may show that the copy was abandoned before the call. The call is then a first one again, and ends what it should have. Without that, fresh seeds of the model failed within seconds in each of four runs.
+- A backup may also show that the earlier copy, from an old disk or another backup, was abandoned before the call. The call is then a first one again, and ends what it should have. That was wrong before too, in 4 of 4,000 fresh histories.
 - A backup keeps an outbid record if a ladder, a firing or an abandonment came after it, or if anything is armed. It takes one of those for a later record to pay less.
 
 ## Cost
 
-A record that only a backup has made a repeat keeps one more stamp, in ten bytes: that of its own first call, which a ledger would have as a fact.
+A repeat keeps one more stamp, in ten bytes: that of its second call, which a ledger would have as a fact.
 
 Where wallets use ladders or armings, a backup has nearly every superseded record that its node has: up to 256 for each loop of bumps, until blocks bury them. To keep only those that could end something would mean reading every record and row twice.
 

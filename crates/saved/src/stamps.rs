@@ -10,6 +10,12 @@ use std::cell::Cell;
 
 use ferro_wire::Clock;
 
+/// Clocks that are set right differ by less than this.
+const MAX_SKEW_US: u64 = 1_000_000;
+/// While a store's stamps are ahead of its clock, they rise by one for each call, and by ten seconds for each start.
+/// This is more than they do between a backup and an outage.
+const ROOM_US: u64 = 600_000_000;
+
 /// A call's place among all calls: its time in microseconds since 1970, or more if an earlier stamp was as high.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Timestamp(pub u64);
@@ -40,8 +46,18 @@ impl Stamps {
     }
 
     pub fn take(&self, clock: Clock) -> Timestamp {
+        self.leave_room(clock);
         self.highest.set(self.highest().next().max(Timestamp::at(clock)));
         self.highest()
+    }
+
+    /// Stamps that are ahead of the clock tell no time. So the calls after such an import must also follow those that
+    /// its store has gone on to take, and that a later merge may bring.
+    pub fn leave_room(&self, clock: Clock) {
+        let Timestamp(imported) = self.highest_imported();
+        if imported > Timestamp::at(clock).0 + MAX_SKEW_US {
+            self.follow(Timestamp(imported.saturating_add(ROOM_US)));
+        }
     }
 
     /// Has all later stamps follow one that is from the disk or the log.

@@ -89,6 +89,8 @@ impl<'a> PendingEntry<'a> {
         fresh_id: u64,
         cx: &'a Context<'_>,
     ) -> Self {
+        // The write of an import must take that to the ceiling.
+        records.store.stamps.leave_room(cx.clock);
         // An old disk may have used those before, and a cursor from then would cover the new rows.
         let are_serials_ahead =
             table.head.last_serial / SERIALS_PER_MS > cx.clock.unix_ms + QUICKEST_ROLLBACK_MS;

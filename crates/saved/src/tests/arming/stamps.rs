@@ -83,3 +83,25 @@ fn every_call_follows_all_that_its_node_has_met_even_if_the_store_has_lost_that(
         }
     }
 }
+
+#[test]
+fn a_stand_in_s_calls_follow_those_since_its_backup_although_a_clock_was_once_fast() {
+    let tx = justice(2_000).build();
+    for is_row in [true, false] {
+        let (mut home, mut stand_in) = (Rig { skew: HOUR, ..rig() }, rig());
+        if is_row {
+            home.change(watch())
+        } else {
+            _ = home.answer(lone(&spend(&[coin(9)], 900).build()))
+        };
+        home.skew = Duration::ZERO;
+        let backup = home.backup();
+        (0..5).for_each(|_| home.change(disarm()));
+        stand_in.now = home.now;
+        stand_in.restore(&backup);
+        stand_in.restart();
+        stand_in.arm(package(&tx));
+        home.restore(&stand_in.backup());
+        assert_eq!(home.state(&tx), Some(Armed), "{is_row}");
+    }
+}
