@@ -8,12 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-721 of 743 are fixed, and 13 are physical limits.
+722 of 743 are fixed, and 13 are physical limits.
 
 ## Open
 
-- If a node's clock was once fast, then until that time has come its backup or store can end later calls that a stand-in or a new machine has acknowledged. Have wallets send those again after the restore or merge. ([Details](one-fast-stamp-outranks-another-stores-later-calls.md))
-- If a block has conflicted a package, a bump that also spends a coin of its dead member ends the package, but a member that it beats is still offered. Abandon that member. ([Details](bump-of-a-conflicted-record-spares-its-remainder.md))
+- If a node's clock was once fast, then until that time has come its backup can end calls that a new machine acknowledged before the restore. Restore before wallets reconnect, or copy `node.key.*` with the key. ([Details](one-fast-stamp-outranks-another-stores-later-calls.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
@@ -285,7 +284,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [batch-is-not-in-order](batch-is-not-in-order.md) | 2 | wrong answer | fixed |
 | [bump-in-doubt-takes-half-effect](bump-in-doubt-takes-half-effect.md) | 2 | wrong answer | fixed |
 | [bump-misses-a-package-in-doubt](bump-misses-a-package-in-doubt.md) | 2 | wrong answer | fixed |
-| [bump-of-a-conflicted-record-spares-its-remainder](bump-of-a-conflicted-record-spares-its-remainder.md) | 2 | wrong answer | **open** |
+| [bump-of-a-conflicted-record-spares-its-remainder](bump-of-a-conflicted-record-spares-its-remainder.md) | 2 | wrong answer | fixed |
 | [bumped-payment-comes-back](bumped-payment-comes-back.md) | 2 | wrong answer | fixed |
 | [buried-record-keeps-a-group-from-forming](buried-record-keeps-a-group-from-forming.md) | 2 | wrong answer, crash or hang | fixed |
 | [cheap-child-keeps-its-bump-out-of-view](cheap-child-keeps-its-bump-out-of-view.md) | 2 | wrong answer | fixed |

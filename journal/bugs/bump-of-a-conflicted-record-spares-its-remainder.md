@@ -1,15 +1,11 @@
 # bump-of-a-conflicted-record-spares-its-remainder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** seed 980031 of [the random histories](../runs/histories.md)
 - **Cases:** `bump_of_a_conflicted_record_ends_what_it_beats_in_the_remainder`
-- **Tests:** none
-
-## Known issue
-
-If a block has conflicted a package, a bump that also spends a coin of its dead member ends the package, but a member that it beats is still offered. Abandon that member.
+- **Tests:** `a_bump_of_a_conflicted_record_ends_what_it_beats_in_the_remainder`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ A block takes a child's coin, and its parent goes on as a remainder. A bump spen
 
 `Survey::find_rivals` ends a superseded record's remainders only if that record is open. Otherwise each is judged alone, and to the remainder the child's coin is an added one.
 
-## What would fix it
+## Fix
 
-To call `end_remainders` for a conflicted record too. That was not tried.
+A bump ends what it beats in the remainders of every record that it supersedes.
+
+## Cost
+
+One more lookup for each settled record that a bump ends.

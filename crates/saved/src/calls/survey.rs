@@ -166,7 +166,7 @@ impl Survey {
                 (Some(true), true) => self.spares.push(slot),
                 (Some(ends), false) => {
                     self.ends.extend(ends.then_some(slot));
-                    if ends && entry.is_open() {
+                    if ends {
                         self.end_remainders((slot, &rival), record, is_later, records)?;
                     }
                     let rung = entry.logged_rung;
@@ -202,7 +202,7 @@ impl Survey {
         }
     }
 
-    /// An open record has remainders if a conflict of it was undone. What `bump` ends of it must not go on in those.
+    /// A record has remainders if it is conflicted, or a conflict of it was undone. What `bump` ends of it must not go on in those.
     fn end_remainders(
         &mut self,
         (slot, whole): (RecordSlot, &Record),

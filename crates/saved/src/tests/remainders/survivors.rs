@@ -174,3 +174,14 @@ fn a_beaten_ancestor_of_one_rung_stops_no_ladder() {
     rig.mine(&[]);
     assert!(rig.pool.contains(&rungs[2].txid()));
 }
+
+#[test]
+fn a_bump_of_a_conflicted_record_ends_what_it_beats_in_the_remainder() {
+    let (mut rig, [parent, ..]) = (Rig::new(Limits::default()), family());
+    let child = spend(&[Utxo::of(&parent, 0), coin(1), coin(2)], 2_000).build();
+    rig.submit(&[&parent, &child]).unwrap();
+    rig.mine(&[&spend(&[coin(2)], 0).build()]);
+    assert!(rig.pool.contains(&parent.txid()));
+    rig.submit(&[&spend(&[coin(0), coin(1)], 20_000).build()]).unwrap();
+    assert_eq!([&parent, &child].map(|tx| rig.state(tx)), [None; 2]);
+}
