@@ -143,7 +143,7 @@ A separate model review read every changed check up to dd7a0be2. The models' new
 
 Two were made strict again. `tools/storms` listed the census as expected to fail, which would have excused a collapse too, so it now fails. And the histories' checker skipped a waiting package's refusal after a climb.
 
-Ten more were looser. Nine have been tightened since. The tenth is `without_history` in the model of restores, which covers [a repeat after a loss](bugs/repeat-after-a-loss-ends-a-restored-bump.md).
+Ten more were looser. All have been tightened since.
 
 | Check | What could pass | Now |
 |---|---|---|
