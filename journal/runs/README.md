@@ -39,3 +39,4 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [Breaking them again](breaking.md) | Half an hour against each redesign, and the closing fuzzing and attacks |
 | [A watchtower](watchtower.md) | One node with 900,000 saved packages |
 | [The ladders' new rules](ladder-rules.md) | Directed cases against goals, side members, the fee cap and the strangers' quota |
+| [The feed and retries](feed-and-retries.md) | Directed cases and new seeds against the feed, retries, herds and early offers |
