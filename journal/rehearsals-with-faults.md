@@ -32,7 +32,7 @@ Of 82,194 timed packages 409 were late, with 578 of the director's 13,185 and al
 
 | What failed | Why |
 |---|---|
-| The median node had a full block after 39 s, and 171 nodes ended behind | [Main threads took 53% of a host, and signatures 23%](../results/scale/rehearsals/432-first-try/profile.txt). The tunnel took 10%, and the hypervisor 8%. Overload then made more work: 15 of the 21 relays that we looked at were without a feed, had heard 3 to 6 million offers, and fetched half of each block |
+| The median node had a full block after 39 s, and 171 nodes ended behind | [Main threads took 53% of a host, and signatures 23%](../results/scale/rehearsals/432-first-try/profile.txt). The tunnel took 10%, and the hypervisor 8%. Overload then made more work: 14 of the 21 relays that we looked at were without a feed, had heard 3 to 6 million offers, and fetched half of each block |
 | The herd | Its largest operator was on such a host, and acknowledged the median close after 13.8 s |
 | Rescues by courier took up to 13 s | 97% of the slowest waited for a narrowed builder. To the other 34, the p99 was then 0.53 s |
 | Three builders fell behind the chain for minutes, and carried packages took up to 80 s | A builder's main loop was 67% busy, and a flooded one's 90%. Two of the three had a third of their cores stolen, and the third had been narrowed. Each went on reading 4,000 to 8,000 carriers' messages a second, while gossip's fell from 1,100 to under 260 and those of blocks to under 10. We infer that blocks wait behind couriers until they time out |
