@@ -141,7 +141,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 |---|---|
 | [Main loop](main-loop.md) | One thread owns the node and its links, gathers messages before waking, and allocates with mimalloc. |
 | [The scheduler](scheduler.md) | Classes of work share the main thread by weight. A thread for the links would cost a calm relay 39%, so only a busy node gets one. |
-| [Questions and revivals](questions-and-revivals.md) | Reads wait behind the chain's slices, and a revived rescue for its own node's switch. Questions now have their own class. The early offers are measured, and not yet in force. |
+| [Questions and revivals](questions-and-revivals.md) | Reads wait behind the chain's slices, and a revived rescue for its own node's switch. Questions now have their own class. Revived rescues are offered as soon as the header comes. |
 | [Reading ahead](read-ahead.md) | Rescues and blocks have lanes that are read past a link's gossip. A relay is ready once most builders confirm its tip. |
 | [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. *[The scheduler](scheduler.md) replaced the naps.* |
 | [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. *It now does so [once a tick](resting.md).* |

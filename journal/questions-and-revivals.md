@@ -1,7 +1,5 @@
 # Questions get a class, and revived rescues leave early
 
-**The questions' class is in force, and the early offers are not.** To have those, revert what the commit "Hold back the questions' class and the early offers" did to `node/following.rs` and to `saved`. [What is left](#what-is-left) comes first.
-
 ## The problem
 
 By courier, the hostile benchmark's worst p99 had risen from 0.30 to 0.44 s at 5c6418f6 to 0.53 to 0.86 s. Its last poll's p99 rose from 0.03 s to 0.3, and wallets' reads share that queue. A rescue that a reorganization revives took seconds, and no benchmark timed it.
@@ -30,7 +28,7 @@ The seed is 9401, except in the last row. Each cell is a p99 by courier, in seco
 - **A class for wallets' questions** is as good as the rescues' queue, and a crowd of questions still gets only its share. A read runs between the same slices as before, so it is no staler.
 - **Early offers** take a revived rescue from 3 to 7 s to 0.5 to 0.9 s. When a node has the header of a better branch, it offers the builders the records that the old branch has conflicted. A builder that refuses is sent them again at its new tip. Without a courier they take 1.0 to 1.5 s, against 2.1 to 4.6.
 
-Such an offer goes on for up to five minutes, as every offer to builders on another branch does, and an abandonment does not recall it. `reorg` was slower in all three runs with early offers. Those also had the busier hosts, and there were only 24 offers, so that needs more runs.
+Such an offer goes on for up to five minutes, as every offer to builders on another branch does. At first nothing recalled it, so the early offers were held back. The cache now remembers each record's latest one, and recalls it when the record ends. `reorg` was slower in all three of these runs with early offers, but [later runs](#the-early-offers-by-themselves) did not bear that out.
 
 ## What failed
 
@@ -62,8 +60,44 @@ Such an offer goes on for up to five minutes, as every offer to builders on anot
 
 The host was too unsteady for these to show a gain. The new program's failure is not traced, and its logs were not kept. Its wait for the host was short, so that is no explanation. In that run `revived` also took 10 to 11.5 s from the order to reorganize.
 
+## The early offers by themselves
+
+5d1e863f ran alternately with the same code plus the early offers. All six runs passed their gates. The cells are as above.
+
+| Seed | Early offers | `revived` | `reorg` | The slowest ordinary payment | Wait for the host, s |
+|---|---|---|---|--:|--:|
+| 9302 | no | 6.65, 5.33, 7.74 | 0.50, 0.63, 1.16 | 6.5 | 285 |
+| 9302 | yes | 0.43, 0.73, 0.81 | 0.29, 0.28, 0.71 | 3.3 | 13 |
+| 9304 | no | 2.83, 1.70, 3.62 | 0.67, 0.67, 1.72 | 8.3 | 134 |
+| 9304 | yes | 0.55, 0.52, 0.56 | 0.32, 0.44, 1.03 | 4.6 | 14 |
+| 9305 | no | 4.95, 2.76, 5.39 | 0.56, 0.52, 0.67 | 4.7 | 29 |
+| 9305 | yes | 0.51, 1.08, 2.85 | 0.49, 0.76, 1.34 | 8.2 | 11 |
+
+The runs with early offers happened to have the quieter host. The pair of 9305 was about equal, and `revived` by courier was still ten times quicker.
+
+## With the feed
+
+0d10f0f6 has the early offers, [the first feed](feed.md) and the cheaper admission, but no fresh compiler profile. It had one probe, which named the builders that lacked a payment after 3 s.
+
+| Seed | Program | Without `revived` | `revived` | A relay's µs; MiB | Gates | Wait for the host, s |
+|---|---|---|---|---|---|--:|
+| 9311 | f7429a71 | 1.33, 1.34, 1.46 | | 97; 314 | passed | 170 |
+| 9311 | 0d10f0f6 | 0.36, 0.45, 1.07 | 0.53, 0.73, 0.53 | 101; 394 | passed | 6 |
+| 9312 | f7429a71 | 0.59, 0.72, 0.74 | | 97; 350 | the node with one peer was still on the old branch at the end | 19 |
+| 9312 | 0d10f0f6 | 0.87, 0.85, 1.06 | 0.70, 1.22, 0.96 | 99; 389 | passed | 218 |
+| 9313 | f7429a71 | 0.86, 1.40, 1.16 | | 95; 393 | passed | 75 |
+| 9313 | 0d10f0f6 | 1.33, 1.30, 6.15 | 7.75, 1.65, 2.21 | 96; 367 | **1 of 792 ordinary payments took 11.2 s** | 71 |
+
+The p99 follows the wait for the host more than the program, so these show neither a gain nor a loss. **The feed saves no CPU in this benchmark**, whose relays all serve wallets and are attacked.
+
+## Where the late payments come from
+
+`lab/tools/slowest` lists a run's slowest payments beside the moves of the tip. In 11 of these 12 runs the slowest was due while the two branches were made or switched, and in each of them the node had replied within a second. f7429a71 has the same tail, at up to 5.6 s.
+
+In two probed runs, every payment that took over 3 s was lacking at the flooded builder, and all but one only there. In the run that failed, most were lacking at two or three builders, the jammed one first. So the tail is at builders that switch branches while they are attacked, on a machine whose 48 nodes all switch at once. We did not find out whether such a builder had yet to read the payment, or had dropped it. The 17 late payments of seed 9302 did not come back in two runs of that seed.
+
 ## What is left
 
-- Make an abandonment recall an early offer.
-- Run the simulator's tests to their end with the early offers. Eight of 23 passed, and 14 had not finished. `a_group_answers_as_one_node_while_its_members_fail` failed, as it did without the changes. The tests of `node`, `saved`, `relay`, `transport` and `daemon` passed.
-- Trace the late payments of seed 9302. No run has met the goal of 0.35 s with `revived` counted, and a switch of 20,000 transactions has not been timed.
+- No run has met the goal of 0.35 s with `revived` counted.
+- Two runs of twelve with the new retries had a late ordinary payment. The next probe should log a carried payment's way through a switching builder's queues.
+- From the order to reorganize, a revived rescue still takes 3 to 8 s. Nearly all of that is the builders' own switch.

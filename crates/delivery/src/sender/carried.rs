@@ -160,9 +160,7 @@ impl Sender {
             {
                 // A copy that is no longer needed earns no refund, and would hold up the rest.
                 let Parcel { answers, is_new, .. } = &*self.parcels[&id];
-                let ([direct, wanted], is_new) =
-                    (self.ways(id, wanted & !answers.holding, cx.now), *is_new);
-                self.courier.offer_again(id, direct & !wanted, Prospect::ALL[prospect]);
+                let (wanted, is_new) = (wanted & !answers.holding, *is_new);
                 if wanted == 0 {
                     continue;
                 }

@@ -109,6 +109,8 @@ impl Sender {
                 && (*finding == Finding::Hint || !parcel.answers.has_signed_since(builder, stamp))
             {
                 self.note(id, finding.clone(), source, now);
+            } else if is_of_this && is_overruled && *finding == Finding::Holding {
+                self.refund_copy(id, bit);
             }
         }
     }
@@ -204,6 +206,7 @@ impl Sender {
             }
             return;
         }
+        let is_holding = finding == Finding::Holding;
         let (is_lacking, is_lost) = (finding == Finding::Lacking, finding == Finding::Lost);
         let was_watched = is_lacking && parcel.answered(bit, &self.vouchings, now)[1] != 0;
         if was_held && was_watched {
@@ -247,6 +250,9 @@ impl Sender {
             self.parcels.entry(id).and_modify(|parcel| parcel.quote_tries = (0, 0));
         }
         self.review_delivery(id, now);
+        if is_holding {
+            self.refund_copy(id, bit);
+        }
         if is_lost {
             *self.noticed.entry(id).or_default() |= bit;
         } else if !is_lacking || self.mend(id, bit, now) != 0 {

@@ -87,6 +87,17 @@ impl Sender {
         self.timers.crowded_at.is_some_and(|at| now - at < span)
     }
 
+    /// A builder says that it holds a parcel. A retry that works costs little, or a fallen floor would let payments in slowly.
+    pub(super) fn refund_copy(&mut self, id: ParcelId, builder: BuilderSet) {
+        let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
+        let Some(attempt) = &mut parcel.attempt else { return };
+        if attempt.resent == builder {
+            self.retries[Prospect::Good as usize][usize::from(parcel.is_urgent)]
+                .refund(parcel.contents.cost_bytes() * 7 / 8);
+        }
+        attempt.resent &= !builder;
+    }
+
     /// A builder holds or refuses a parcel.
     pub(super) fn note_answered(
         &mut self,
@@ -97,12 +108,6 @@ impl Sender {
     ) {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         parcel.answered_at = now;
-        // A retry that works costs little, or a fallen floor would let payments in slowly.
-        let is_last = parcel.attempt.as_ref().is_some_and(|attempt| attempt.resent == builder);
-        if is_last && parcel.answers.holding & builder != 0 {
-            self.retries[Prospect::Good as usize][usize::from(parcel.is_urgent)]
-                .refund(parcel.contents.cost_bytes() * 7 / 8);
-        }
         if parcel.is_confirmed {
             parcel.done |= builder & !parcel.answers.refusals.by(Refused::depends_on_tip);
             if parcel.done == BuilderSet::MAX {
