@@ -37,3 +37,12 @@ To stand in for a long chain, a preloaded library made every read of up to 8 KiB
 | The machine's own disk | 5.1, 2.6, 1.8 | 4.4, 2.3, 2.4 |
 
 An earlier trial, on the chain above with the kernel's read-ahead off, took the last acknowledgement from 2.9, 2.6 and 2.3 s to 1.4, 1.4 and 1.6. With a warm cache it was 1.1 to 1.3 s either way.
+
+## On several hosts
+
+A small hostile run of four hosts on five busy cores passed twice with the funding and failed twice, with rescues by `sendrawtransaction` late. One run of the code before it passed, and so did one with `gossip_verifiers = 0`.
+In the first failure 12% of the cores' time was stolen, and it was not traced further. In the second, tasks waited for the disk 30% of the time, and the relays got a block 10 to 18 s after the builders.
+
+That one also showed a fault of the judge. The herd began so late that the next block confirmed it within its ten seconds, and the last check counted every confirmed close as missing. It now asks as the other polls do.
+
+The first version of the funding spent the same genesis coins as the rescues that come before it has confirmed, so those were refused. The test of that run passed anyway, since it asks only that each class arrives.

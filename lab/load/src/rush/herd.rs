@@ -276,7 +276,12 @@ async fn send(
 async fn mark_missing(stage: &Stage, sent: &mut [Sent]) -> Result<(), CallError> {
     let builders = &stage.run.nodes[..stage.run.setup.builders];
     let all = Vec::from_iter(sent.iter().map(|sent| sent.watched.clone()));
-    let poll = async |client, part| BuilderView::default().poll(client, part).await;
+    let poll = async |client, part: &[Arc<Watched>]| {
+        // A view sees nothing as confirmed until it has met the same tip twice.
+        let mut view = BuilderView::default();
+        view.poll(client, &part[..1]).await?;
+        view.poll(client, part).await
+    };
     let polls = builders.iter().map(|builder| {
         try_join_all(all.chunks(CALLS_PER_POLL).map(|part| poll(&builder.client, part)))
     });
