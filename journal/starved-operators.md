@@ -16,7 +16,7 @@ They apply once 256 attempts are open, but for the second.
 1. **A herd does not go round a builder whose own link answers.** Carriers may take about 200 closes a second from one node, so they cannot save a herd. A silent link is still gone round, and a lone rescue keeps its retries.
 2. **Four builders get it, whatever state the others are in.** A busy or unlinked one used to get a copy of every close, and so did all if fewer than nine were fit.
 3. **A slowly saved herd stays one.** Its first 50 closes of each second used to count as lone, and went to all builders and then through carriers.
-4. **The others are asked 1.5 s after the herd's last close**, and about none later than 6 s after it was saved. The cost is that a builder which gossip does not reach gets a long herd's first closes at 6 s and not at 1.5.
+4. **The others are asked 1.5 s after the herd's last close**, and about none later than 3 s after it was saved. The cost is that a builder which gossip does not reach gets a long herd's first closes at 3 s and not at 1.5. The runs below had 6 s.
 
 ## What they gained
 
@@ -35,6 +35,14 @@ Rule 1 was not timed by itself. **The p99 hardly moves, since these cores are fu
 
 When the operator was killed in mid-herd, the builders held 1,700 to 3,700 of the 4,900 transactions that any of them had. All 16 held them all 2.0 s later, and 1.7 s in another run.
 A close that no builder and no peer has got waits for its node, as any package does.
+
+## On many machines it still fails
+
+With all four rules and 28 relays on a host, **13,906 of 15,000 closes were late**. The largest operator's host was 1 to 3% idle, and the median acknowledgement took 5.5 s. Its retries through carriers were down to 819.
+The first builder had a close 0.1 s after that, but over half never reached 38 builders within 15 s. Two builders were slow throughout, so every other one had to hold them.
+
+That operator made 91,622 offers, where four copies are 32,400. The rest is about seven builders' worth, and six builders are attacked. So we suspect that gossip fails just those, and that the repair by questions and paced repeats is too slow. This is not traced.
+Waiting 6 s before asking could only have made that worse, so the wait is now 3 s, which no large run has tried. The next thing to try is to ask about a few closes early, and to give a builder that lacks those the whole herd on its link for rescues.
 
 ## The roofline
 

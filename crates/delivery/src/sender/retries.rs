@@ -198,9 +198,9 @@ impl Sender {
         let is_in_line = !is_held && self.in_line_at(id, attempt.silent, now) != 0;
         let since = if is_in_line { now } else { parcel.answered_at };
         let mut due_at = since.max(attempt.began_at) + STEP;
-        // The questions cost more than saving a package does, so those that are yet to be saved go first.
+        // The questions slow the saving of the rest. But they must leave time to repair a builder that gossip fails.
         if let Some(grew_at) = self.timers.crowded_at.filter(|_| is_held) {
-            due_at = due_at.max((grew_at + STEP).min(attempt.began_at + STEP * BY_COURIER));
+            due_at = due_at.max((grew_at + STEP).min(attempt.began_at + STEP * 2));
         }
         if due_at <= now || is_refused {
             let rest = std::mem::take(&mut attempt.postponed) & attempt.silent;

@@ -74,10 +74,10 @@ fn questions_wait_while_a_herd_grows_but_none_is_late_without_gossip() {
     rig.carries_gossip = false;
     let first = send_herd(&mut rig, 1..401);
     let asks = |rig: &Rig| rig.node(OPERATOR).courier().stats().asks;
-    for tenth in 1..=80 {
+    for tenth in 1..=45 {
         run_ms(&mut rig, 100);
         send_herd(&mut rig, 1_000 + 10 * tenth..1_010 + 10 * tenth);
-        assert!(tenth > 55 || asks(&rig) < 100, "{} after {tenth}00 ms", asks(&rig));
+        assert!(tenth > 25 || asks(&rig) < 100, "{} after {tenth}00 ms", asks(&rig));
     }
     assert!(first.iter().all(|tx| holders(&rig, tx) == MANY));
 }
