@@ -30,6 +30,12 @@ No code is special to them: a branch that they never take is only compiled for s
 Fat LTO, with cold blocks split out of their functions and LLVM's newer block placement, gave a relay 28.4 against 28.6. Its three builders
 did better (37.5 against 43.8), but one run of three seats is weak evidence. It needs unstable options and a far longer build, so we left it.
 
+## Training on fed relays
+
+Most of a large network is relays that [a feed](feed.md) brings nearly everything. A node that counts is several times slower, and a starved one returns to offers. So the calm runs now go one at a time, one of them has 18 relays, and the tool fails if the feed's code has hardly run.
+
+The present profile was recorded on five cores of a busy machine. Two runs failed a gate there, though their histories broke no promise. The group's run ended early with error -20 three times in three, with 300,000 packages beside another run and with 120,000 alone. A release build passed it once. We think that a counting leader is too slow to commit in time, but have not traced it. The profile has what the last two of those runs did until then. What this profile gains over the last was not measured.
+
 ## Making a user get it
 
 | Option | |
@@ -43,7 +49,7 @@ silently void much of it, and the operator's build would need a profile of its o
 of that salt. The last three rows above were recorded without the lab and built with it.
 
 - A function whose branches have changed, or that is new, is compiled as before. So the gain fades as the source moves on, and nothing breaks.
-  [`tools/record-profile`](../tools/record-profile) renews it, in a build and 90 s. It also names the new file in `.cargo/config.toml`, [so that everything is rebuilt](bugs/new-profile-breaks-an-old-build.md).
+  [`tools/record-profile`](../tools/record-profile) renews it, in a build and five minutes. It also names the new file in `.cargo/config.toml`, [so that everything is rebuilt](bugs/new-profile-breaks-an-old-build.md).
 - Another version of rustc names every function differently, and so gains nothing. We built `ferro-pool` with 1.100.1, to see that it still builds.
 - `RUSTC_WRAPPER` in the environment, as for sccache, takes the wrapper's place. So does building from outside the checkout.
 - A `target/release` from before the wrapper keeps its old dependencies. Delete it once.
