@@ -74,3 +74,18 @@ By arithmetic, 52 relays on eight cores all have a block after 1.3 s, and have s
 ## Filters after a restart
 
 A run of the coins' index had a filter only if this process had written it. A thread now makes them again after a start, from at most about 100 MB of runs. Storing them would have changed the format, and making them before the start would have held it up on a slow disk.
+
+## Beside f7429a71
+
+    lab/tools/dense-relays --dense 5-6 --rest 7-9 --relays 9 --seed 11 F7429A71 NEW      # and 12, and 13
+
+Both are release builds. The new one has the feed and all of the above that was kept, and a slightly older compiler profile. The machine had five times more work than cores.
+
+| A relay: f7429a71; new | µs for each transaction | Share of the CPU | Segments a second | Peak MiB |
+|---|--:|--:|--:|--:|
+| Seed 11 | 17.8; 12.4 | 0.73 | 165; 64 | 227; 242 |
+| 12 | 17.7; 12.1 | 0.69 | 162; 47 | 232; 230 |
+| 13 | 18.8; 13.1 | 0.67 | 153; 45 | 233; 240 |
+| `--relays 7 --storm --exits 250`, seed 14 | 24.7; 30.7 | 0.79 | 134; 45 | 212; 199 |
+
+**The goals of 0.55, and of 0.7 in the storm, are missed, and memory did not fall.** The storm's row is not a fair comparison: its builders took 3,668 and 2,322 transactions a second, which was not traced. With nine relays each has only four peers that it dials, so offers cost f7429a71 less than in a network of the usual shape.
