@@ -40,9 +40,8 @@ An earlier trial, on the chain above with the kernel's read-ahead off, took the 
 
 ## On several hosts
 
-A small hostile run of four hosts on five busy cores passed twice with the funding and failed twice, with rescues by `sendrawtransaction` late. One run of the code before it passed, and so did one with `gossip_verifiers = 0`.
-In the first failure 12% of the cores' time was stolen, and it was not traced further. In the second, tasks waited for the disk 30% of the time, and the relays got a block 10 to 18 s after the builders.
+A small hostile run of four hosts refused no close with the funding. It [failed three times in five](shared-hosts.md#a-doubt) for other rescues.
 
-That one also showed a fault of the judge. The herd began so late that the next block confirmed it within its ten seconds, and the last check counted every confirmed close as missing. It now asks as the other polls do.
+One of those runs showed a fault of the judge. The herd began so late that the next block confirmed it within its ten seconds, and the last check counted every confirmed close as missing. It now asks as the other polls do.
 
 The first version of the funding spent the same genesis coins as the rescues that come before it has confirmed, so those were refused. The test of that run passed anyway, since it asks only that each class arrives.

@@ -38,6 +38,19 @@ These are builds without LTO, and compilers had much of the same cores, so only 
 
 **The first version had a leak.** A carried payment waited for gossip's check of its copy, and so for the thread that gives way. It is now verified by itself, as a rescue already was.
 
+## A doubt
+
+**On a host with no idle time, the setting may make rescues by `sendrawtransaction` late**, as its predecessor did. We ran the hostile benchmark as four hosts on five cores, with 12 nodes, `--scale 2` and a herd of 400.
+The attackers and the builders shared those cores at a higher priority than the relays, and no core was idle.
+
+| | Runs | Failed | Late by `sendrawtransaction` | A large block's slowest, s, where we read it |
+|---|--:|--:|---|---|
+| `gossip_verifiers = 1` | 5 | **3** | At least 7; 57 or more; 1 | 4.8; 17.9; 13.6, in the failed runs |
+| 0, or the code before it | 4 | 0 | | 3.5; 2.6 |
+
+The runs did not alternate, and other load varied: 12% of the time was stolen in the first failure, and tasks waited for the disk 30% of the time in the second. So this proves nothing, and the cause is not traced.
+Our guess is that a starved thread lets a relay's pool trail, so that it must fetch and verify much of each block. A plan takes `--set gossip_verifiers=0`. The next large run should try both.
+
 ## Earlier trials
 
 On six cores, with `--nodes 18 --builders 2 --rate 500`:
