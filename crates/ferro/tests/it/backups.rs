@@ -92,8 +92,9 @@ fn a_node_that_kept_too_few_blocks_starts_over_and_revives_its_records() {
     builder.call("invalidateblock", json!([conflict]));
     (0..11).for_each(|_| _ = builder.mine_only([]));
     until("the rescue to return", || builder.holds(&package));
-    // The wallet's node has offered it on seeing the header, before its own switch.
-    until("the new branch", || wallet.tip() == builder.tip());
+    // The wallet's node has offered it on seeing the header, before it starts over.
+    let tip = || wallet.try_call("getbestblockhash", json!([]));
+    until("the new branch", || tip().is_ok_and(|tip| tip == builder.tip()));
     until("its own pool", || wallet.status(&package[1])["state"] == "pooled");
 }
 
