@@ -28,3 +28,4 @@ With [the new retries](../retries.md) the case failed now and then. On crowded c
 - Copies that the builder had since got stayed in the queue. They are now dropped.
 
 Leaving the courier's parcels wholly to it was worse: its link took only 40 a second, after as many questions. That slowness was not traced, and 3 of 82 runs still took 10 to 13 s.
+With the three cures above, none of 42 runs took over 5 s.
