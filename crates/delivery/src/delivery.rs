@@ -388,7 +388,7 @@ impl Delivery {
         if may_ask && self.sender.neighbours.admits_reply(from, reply.encoded_len() as u64, cx.now)
         {
             match &mut self.endpoint.exchange {
-                Some(exchange) => exchange.send(to, reply, is_urgent, cx.outbox),
+                Some(exchange) => exchange.send(to, reply, is_urgent, cx),
                 None => cx.outbox.send(to, reply),
             }
         }
@@ -397,7 +397,7 @@ impl Delivery {
     fn pass_on_own(&mut self, cx: &mut Context<'_>) {
         for request in self.sender.for_builders.drain(..) {
             if let Some(exchange) = &mut self.endpoint.exchange {
-                exchange.pass_on(&request, &self.sender.neighbours, cx.outbox);
+                exchange.pass_on(&request, &self.sender.neighbours, cx);
             }
         }
     }

@@ -18,6 +18,7 @@ use super::judge::{Judge, NAME_OPS, Offer};
 use super::mesh::Mesh;
 use super::signer::{Address, Signer};
 use super::watches::{Watch, Watches};
+use crate::builders::FEW;
 use crate::carrier::{REQUEST_OPS, blameless, is_pooled, origin_of, paid_bytes, priority_of};
 use crate::contents::{MAX_REQUEST_BYTES, question_about, request_bytes};
 use crate::context::Context;
@@ -40,6 +41,9 @@ const ASKED_ON: (u64, u64) = (2_000, 8_000);
 const RECOVERING_COST: u64 = 4;
 /// What each of those counts as at least, toward a flood.
 const ASKED_BYTES: u64 = 64;
+/// Among many builders, the urgent messages that are passed on singly, a second and at once. One rescue that enters here
+/// makes 78 of them, so a busy source's would fill our network. Any more share the batches' packets.
+const SINGLY: (u64, u64) = (2_000, 1_000);
 /// The least time between the batches of all that is not urgent. It is twice that if a batch goes by many links.
 const BATCH: (Duration, usize) = (Duration::from_millis(50), 16);
 
@@ -49,6 +53,7 @@ pub(crate) struct Exchange {
     passed: [Budget; 2],
     unpaid: Budget,
     asked_on: Budget,
+    singly: Budget,
     /// For low ranks and for high ones, so that a carrier's busy neighbours take nothing from its quiet ones.
     strangers: [Excess; 2],
     batch: Vec<(LinkId, Message)>,
@@ -74,6 +79,7 @@ impl Exchange {
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),
             unpaid: Budget::new(UNPAID_BYTES.0, UNPAID_BYTES.1, now),
             asked_on: Budget::new(ASKED_ON.0, ASKED_ON.1, now),
+            singly: Budget::new(SINGLY.0, SINGLY.1, now),
             strangers: [STRANGERS_BYTES; 2].map(|bytes| Excess::new(bytes, now)),
             batch: Vec::new(),
             next_batch_at: now,
@@ -253,7 +259,7 @@ impl Exchange {
                 self.passed_on += 1;
                 let mut whole = Request { wanted, body, ..request.clone() };
                 whole.path.push(link.0);
-                self.pass_on(&whole, neighbours, cx.outbox);
+                self.pass_on(&whole, neighbours, cx);
                 request.wanted &= !wanted;
             }
         }
@@ -261,19 +267,23 @@ impl Exchange {
     }
 
     /// Sends a request on its way to each of its wanted builders.
-    pub fn pass_on(&mut self, request: &Request, neighbours: &Neighbours, outbox: &mut Outbox) {
+    pub fn pass_on(&mut self, request: &Request, neighbours: &Neighbours, cx: &mut Context<'_>) {
         // Among strained builders, only a rescue's first copy leaves outside a batch.
         let is_urgent = request.is_urgent && (request.is_wide || !self.mesh.is_strained);
         let shares = self.mesh.shares(self.mesh.wanted_by(request), neighbours);
         for (wanted, link) in shares.into_iter().filter(|_| request.path.len() <= MAX_HOPS) {
             let request = Request { wanted, is_urgent, ..request.clone() };
-            self.send(link, request.into(), is_urgent, outbox);
+            self.send(link, request.into(), is_urgent, cx);
         }
     }
 
     /// Sends a message at once, or with the next batch.
-    pub fn send(&mut self, link: LinkId, message: Message, is_urgent: bool, outbox: &mut Outbox) {
-        if is_urgent { outbox.send(link, message) } else { self.batch.push((link, message)) }
+    pub fn send(&mut self, link: LinkId, message: Message, is_urgent: bool, cx: &mut Context<'_>) {
+        if is_urgent && (self.mesh.ready.count_ones() <= FEW || self.singly.try_spend(1, cx.now)) {
+            cx.outbox.send(link, message)
+        } else {
+            self.batch.push((link, message))
+        }
     }
 
     pub(super) fn poll_patient(&self) -> Moment {
@@ -335,7 +345,7 @@ impl Exchange {
             self.asked_on.spend(cost, cx.now);
             request.body = Body::Questions(questions);
             request.path.push(link.0);
-            self.pass_on(&request, neighbours, cx.outbox);
+            self.pass_on(&request, neighbours, cx);
         }
     }
 
