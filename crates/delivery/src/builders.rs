@@ -163,8 +163,8 @@ impl Builders {
     }
 
     /// Whether most are busy, so that this node's own network is probably full.
-    pub fn are_most_busy(&self) -> bool {
-        is_most(self.busy, self.others)
+    pub fn are_most_busy(&self, now: Moment) -> bool {
+        is_most(self.busy, self.others) && is_most(self.busy & self.ready(now), self.others)
     }
 
     /// Whether they have so many couriers that each link counts.

@@ -236,8 +236,8 @@ impl Delivery {
     }
 
     /// Whether most builders' heartbeats come late, so that this node's own network is probably full.
-    pub fn is_congested(&self) -> bool {
-        self.sender.builders.are_most_busy()
+    pub fn is_congested(&self, now: Moment) -> bool {
+        self.sender.builders.are_most_busy(now)
     }
 
     /// A block has come, so the builders' pools have changed.

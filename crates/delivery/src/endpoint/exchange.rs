@@ -105,7 +105,7 @@ impl Exchange {
         let found = |is_held| if is_held { Finding::Holding } else { Finding::Lacking };
         let is_new = matches!(&request.body, Body::Parcel(_, txs) if !is_pooled(txs, cx.pool));
         // No answer to a retry or a question would be in time.
-        if self.mesh.is_congested && !is_new && !request.is_first_copy() {
+        if cx.now < self.mesh.congested_until && !is_new && !request.is_first_copy() {
             return self.dropped += 1;
         }
         self.signer.subscribe((link, &request), false, &mut judge.watches, cx.now);
@@ -270,7 +270,7 @@ impl Exchange {
     pub fn pass_on(&mut self, request: &Request, neighbours: &Neighbours, cx: &mut Context<'_>) {
         // Among strained builders, only a rescue's first copy leaves outside a batch.
         let is_urgent = request.is_urgent && (request.is_wide || !self.mesh.is_strained);
-        let shares = self.mesh.shares(self.mesh.wanted_by(request), neighbours);
+        let shares = self.mesh.shares(self.mesh.wanted_by(request, cx.now), neighbours);
         for (wanted, link) in shares.into_iter().filter(|_| request.path.len() <= MAX_HOPS) {
             let request = Request { wanted, is_urgent, ..request.clone() };
             self.send(link, request.into(), is_urgent, cx);

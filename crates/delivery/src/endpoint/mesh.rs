@@ -1,5 +1,6 @@
 //! Which builders have links to each other, by their heartbeats. Two that publish no address have none.
 
+use ferro_relay::heartbeats::FRESH_FOR;
 use ferro_wire::carry::Request;
 use ferro_wire::courier::BuilderSet;
 use ferro_wire::heartbeat::BuilderStatus;
@@ -18,8 +19,8 @@ pub(crate) struct Mesh {
     spared: BuilderSet,
     swamped: BuilderSet,
     pub is_strained: bool,
-    /// Whether our own network is full, among many. Receipts would then come too late to save a retry.
-    pub is_congested: bool,
+    /// Until when our own network counts as full. Receipts would then come too late to save a retry.
+    pub congested_until: Moment,
     /// Whether most say that theirs have lately been.
     pub is_recovering: bool,
 }
@@ -33,7 +34,7 @@ impl Mesh {
             spared: 0,
             swamped: 0,
             is_strained: false,
-            is_congested: false,
+            congested_until: Moment::START,
             is_recovering: false,
         }
     }
@@ -47,18 +48,21 @@ impl Mesh {
     ) {
         (self.spared, self.swamped) = (all.spared(), all.swamped);
         self.is_strained = all.is_strain_wide(now);
-        self.is_congested = all.are_most_busy() && all.others.count_ones() > FEW;
+        // Of two builders, neither can tell whose network it is.
+        let is_congested = all.are_most_busy(now) && all.others.count_ones() > 1;
+        self.congested_until = now + FRESH_FOR / 2 * u32::from(is_congested);
         self.is_recovering = is_most(all.congested, all.others);
         let bit = ferro_relay::heartbeats::bit_of(builder) & !self.own;
         self.peers[usize::from(builder)] = if status.is_ready { status.builder_peers } else { 0 };
         self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };
     }
 
-    /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace.
-    pub fn wanted_by(&self, request: &Request) -> BuilderSet {
+    /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace. Among
+    /// many, all do so while we are congested.
+    pub fn wanted_by(&self, request: &Request, now: Moment) -> BuilderSet {
         let spared = match request.is_urgent {
             true => 0,
-            false if self.is_congested => BuilderSet::MAX,
+            false if now < self.congested_until && self.ready.count_ones() > FEW => BuilderSet::MAX,
             false => self.spared,
         };
         request.wanted

@@ -79,7 +79,7 @@ impl Node {
 
     pub(super) fn handle_heartbeat_timeout(&mut self) {
         if let Some(beacon) = &mut self.beacon {
-            beacon.set_late(self.delivery.is_congested(), self.clock.now);
+            beacon.set_late(self.delivery.is_congested(self.clock.now), self.clock.now);
             beacon.is_behind = self.intake.is_behind();
             for link in beacon.advance(&self.pool, &mut self.outbox, self.clock.now) {
                 self.delivery.vouch(link, &mut self.outbox);
