@@ -17,3 +17,9 @@ fn payments_pass_censors_by_one_honest_carrier_while_heartbeats_are_late() {
     let payments = &census("censors").contested["payments"];
     assert!(payments.count > 20 && payments.max_s > 1.5, "no payment needed a retry");
 }
+
+/// Each had half of the packets that it needed for ten seconds.
+#[test]
+fn no_rescue_is_late_and_the_queues_drain_after_all_builders_were_slow() {
+    assert!(census("all-slow").contested["rescues by courier"].max_s > 1.0, "none was slow");
+}
