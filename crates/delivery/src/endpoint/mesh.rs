@@ -48,8 +48,8 @@ impl Mesh {
     ) {
         (self.spared, self.swamped) = (all.spared(), all.swamped);
         self.is_strained = all.is_strain_wide(now);
-        // Of two builders, neither can tell whose network it is.
-        let is_congested = all.are_most_busy(now) && all.others.count_ones() > 1;
+        // Among a few, nobody stops asking for that. What we dropped would come again and again.
+        let is_congested = all.are_most_busy(now) && all.others.count_ones() > FEW;
         self.congested_until = now + FRESH_FOR / 2 * u32::from(is_congested);
         self.is_recovering = is_most(all.congested, all.others);
         let bit = ferro_relay::heartbeats::bit_of(builder) & !self.own;
@@ -57,12 +57,12 @@ impl Mesh {
         self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };
     }
 
-    /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace. Among
-    /// many, all do so while we are congested.
+    /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace. All do
+    /// so while we are congested.
     pub fn wanted_by(&self, request: &Request, now: Moment) -> BuilderSet {
         let spared = match request.is_urgent {
             true => 0,
-            false if now < self.congested_until && self.ready.count_ones() > FEW => BuilderSet::MAX,
+            false if now < self.congested_until => BuilderSet::MAX,
             false => self.spared,
         };
         request.wanted
