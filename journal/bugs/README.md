@@ -460,6 +460,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [few-receipts-alert-needs-a-courier](few-receipts-alert-needs-a-courier.md) | 2 | broken promise | fixed |
 | [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
 | [follower-pays-a-ladder-that-its-log-has-ended](follower-pays-a-ladder-that-its-log-has-ended.md) | 2 | broken promise | fixed |
+| [full-builders-make-rescues-late](full-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
 | [full-disk-of-the-first-judge-stops-acknowledgements](full-disk-of-the-first-judge-stops-acknowledgements.md) | 2 | broken promise | fixed |
 | [full-relays-ladder-climbs-over-its-own-change](full-relays-ladder-climbs-over-its-own-change.md) | 2 | broken promise | fixed |
@@ -749,6 +750,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | fixed |
 | [salvage-goes-by-any-file](salvage-goes-by-any-file.md) | 3 | broken promise | fixed |
 | [salvage-locks-the-node-out](salvage-locks-the-node-out.md) | 3 | broken promise | fixed |
+| [second-copy-gets-a-stale-price](second-copy-gets-a-stale-price.md) | 3 | broken promise | fixed |
 | [second-restart-hides-a-climb](second-restart-hides-a-climb.md) | 3 | broken promise | fixed |
 | [settings-break-the-ten-seconds](settings-break-the-ten-seconds.md) | 3 | broken promise | fixed |
 | [shed-payments-wait-for-a-pass-of-the-pool](shed-payments-wait-for-a-pass-of-the-pool.md) | 3 | broken promise | fixed |

@@ -1,10 +1,11 @@
 //! Each trouble of `census`, small. A collapse needs thousands of nodes, and is left to `tools/storms`.
 
-use crate::assert_passes;
+use crate::{assert_passes, sim};
+
+const SIZE: &str = "--nodes 100 --builders 20 --tx-per-s 100 --exits-per-s 10";
 
 fn census(trouble: &str) -> ferro_sim::Summary {
-    let size = "--nodes 100 --builders 20 --tx-per-s 100 --exits-per-s 10";
-    assert_passes(&format!("census --trouble {trouble} {size}"))
+    assert_passes(&format!("census --trouble {trouble} {SIZE}"))
 }
 
 #[test]
@@ -18,8 +19,10 @@ fn payments_pass_censors_by_one_honest_carrier_while_heartbeats_are_late() {
     assert!(payments.count > 20 && payments.max_s > 1.5, "no payment needed a retry");
 }
 
-/// Each had half of the packets that it needed for ten seconds.
+/// Each has half of the packets that it needs for ten seconds.
 #[test]
-fn no_rescue_is_late_and_the_queues_drain_after_all_builders_were_slow() {
-    assert!(census("all-slow").contested["rescues by courier"].max_s > 1.0, "none was slow");
+fn no_rescue_is_late_although_all_builders_are_slow() {
+    let summary = sim(&format!("census --trouble all-slow {SIZE}"));
+    assert!(summary.contested["rescues by courier"].max_s > 2.0, "no queue was full");
+    assert!(summary.late == 0 && summary.eligible > 500, "{summary}");
 }
