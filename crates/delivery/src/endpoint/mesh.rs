@@ -23,6 +23,9 @@ pub(crate) struct Mesh {
     pub congested_until: Moment,
     /// Whether most say that theirs have lately been.
     pub is_recovering: bool,
+    /// Gossip is slow past builders that withhold. So if all are late, which an attacker can bring about, it takes the
+    /// payments only once no answer can be in time.
+    may_rely_on_gossip: bool,
 }
 
 impl Mesh {
@@ -36,6 +39,7 @@ impl Mesh {
             is_strained: false,
             congested_until: Moment::START,
             is_recovering: false,
+            may_rely_on_gossip: false,
         }
     }
 
@@ -52,17 +56,18 @@ impl Mesh {
         let is_congested = all.are_most_busy(now) && all.others.count_ones() > FEW;
         self.congested_until = now + FRESH_FOR / 2 * u32::from(is_congested);
         self.is_recovering = is_most(all.congested, all.others);
+        self.may_rely_on_gossip = !self.is_recovering || is_most(all.swamped, all.others);
         let bit = ferro_relay::heartbeats::bit_of(builder) & !self.own;
         self.peers[usize::from(builder)] = if status.is_ready { status.builder_peers } else { 0 };
         self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };
     }
 
-    /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace. All do
+    /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace. All may do
     /// so while we are congested.
     pub fn wanted_by(&self, request: &Request, now: Moment) -> BuilderSet {
         let spared = match request.is_urgent {
             true => 0,
-            false if now < self.congested_until => BuilderSet::MAX,
+            false if now < self.congested_until && self.may_rely_on_gossip => BuilderSet::MAX,
             false => self.spared,
         };
         request.wanted
