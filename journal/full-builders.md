@@ -8,7 +8,20 @@ Two things kept the load up. A third of it had nothing to do with the traffic. A
 
 ## The floor
 
-RESULTS_FLOOR
+A builder's packets a second in the exit, among 12,000. Each rule bears on rows of its own, so they show what it gains.
+
+| For | Before | Now | By rule |
+|---|--:|--:|---|
+| Heartbeats | 4,003 | 1,972 | 1 saves 2,360, of which the period is 1,440. Rule 6 costs 330. |
+| Asks and their answers | 2,276 | 1,923 | 1 |
+| Dials | 1,620 | 0 | 2 |
+| Gossip, with greetings | 4,051 | 2,476 | 2 and 4 |
+| Patient answers | 2,775 | 1,916 | 3 |
+| Checks | 422 | 0 | 5 |
+| Rescues, payments and questions | 6,647 | 6,635 | |
+| **All** | **21,799** | **14,921** | |
+
+The first five seconds take 15,900, and the worst five after a reorganization of six blocks 20,137. The aims were 15,000 and 20,000. That peak has 2,470 for checks and 1,700 more for heartbeats, and is over in the next five.
 
 1. **A listener gets a heartbeat when its last is a period old.** That is 7.5 s among 9,600, and a change still goes round in five. An answer to an Ask counts, and a heartbeat rides along with any receipt.
 2. **No link for rescues is dialled to a crowded builder** until the main link has been slowed down, or has 16 requests open. Most nodes have one rescue in minutes, which went by the main link anyway. Forty dials followed it.
@@ -19,19 +32,31 @@ RESULTS_FLOOR
 ## The shedding
 
 6. **Builders hear each other twice a second.** One that hears most others late is *congested*, and says so for 12 s if that lasts 0.6 s. A stall of its own is over sooner.
-7. **A congested builder passes on no payment, and answers no retry and no question.** Those answers cross its queue four times, so they were too late to save a retry. Gossip takes the payment.
+7. **A congested builder passes on no payment, and answers no retry and no question.** Those answers cross its queue four times, so they were too late to save a retry. Gossip takes the payment. If most builders are congested, payments go on until they are 1.5 s late.
 8. **One that says so is spared**: it is no entry, is asked nothing, and relays pass on no Ask for it. It beats 2 s less often.
 9. **While most say so, builders ask each other a quarter as much**, and a rescue that some have answered gets no second copy for all.
 10. **Urgent messages beyond 2,000 a second go in the batches.**
 
-RESULTS_SHED
+| Six slow among 12,000, seed 1 | Offered to the six, for their room | Dropped, a second | Late rescues; the slowest, s | The others' p99, s; growth |
+|---|--:|--:|--:|--:|
+| Before | 15,065 for 13,100 | 1,958 | 5; 10.5 | 0.38; 21% |
+| Rules 2 to 4 and 6, and parts of 1, 7 and 8 | 11,929 for 9,800 | 1,928 | 0; 9.0 | 0.44; 18% |
+| Rules 1 to 8 | 10,560 for 8,800 | 779 | 0; 8.0 | 0.31; 16% |
+| The same with the feed | 10,548 for 8,900 | 728 | 0; 7.8 | 0.18; 12% |
+
+The others' p99 is decided by one second, in which three of them passed on a burst of urgent requests. The last run had no such burst, so we saw only its packets and not its source. Rule 10 bounds it whatever that is. We have not seen it at work. The commit "Try ten ways to spare a builder's network" has a switch for most rules, but there was no time to run each alone.
+
+RESULTS_REST
 
 ## Wrong guesses
 
 - **We expected the slower heartbeats of the last page to cure the late rescues.** They took 15 down to 5.
-- **A lower floor makes the gate harder**, since the room is 60% of the need, and what was cut could have been shed. Rules 1 to 4 and 6 alone left 11,900 packets for a room of 9,800.
+- **A lower floor makes the gate harder**, since the room is 60% of the need, and what was cut could have been shed. The first rules left 11,900 packets for a room of 9,800.
+- **Leaving payments to gossip whenever a builder is congested** made one take 9.8 s in `censors`, where all heartbeats are a second late and ten builders withhold. Hence the end of rule 7.
+- **Rule 7 among three builders kept their queues full**, in five runs of six of `stress_model.py`. Nobody there stops asking, so what was dropped came again. Rules 6 to 10 are for more than eight.
+- **Keeping a congested builder's gossip from hurrying** saved a tenth of its packets among 100 nodes, and drained no more queues. It was not kept.
 - **We thought the census was held up by one thread.** It uses all that it gets: 22 minutes of CPU for 12,000 nodes in a release build, and 32 without LTO. Its profile is flat, with no function over 7%, since each event finds its node's memory cold. A scan of the builders that was quadratic took 40% of the first seconds, and is gone. So it is hardly faster.
-- **The census flattered nothing, but dropped samples.** A time to the 34 was recorded only if it came before that to 95% of all, which left out a calm quarter. All are recorded now.
+- **The census dropped samples.** A time to the 34 was recorded only if it came before that to 95% of all, which left out a calm quarter. All are recorded now.
 
 ## Not tried
 

@@ -1,5 +1,7 @@
 # Only first copies fan out
 
+*[A full builder now sheds load](full-builders.md), which replaces rule 11, and has the later figures and what is still open.*
+
 **The problem.** In [the run of 4,624 nodes](large-run.md) a few overloaded builders took the others with them. [Eleven rules of backing off](silent-builders.md) cured that at 10 tx/s, and we took it for solved. At the full traffic it was still there, with no attacker and no reorganization.
 
     ferro sim census --nodes 4624
@@ -70,7 +72,7 @@ Rule 11 is meant for those rescues, since the six were still offered 15,400 pack
 - **A paused builder sends no late heartbeat**, so it never counted as busy, and got 283 copies for 60 payments. One whose heartbeat is overdue is now spared too.
 - **We meant to delete the probes of a link that is read slowly**, and the lags that carriers' junk goes by. Tests of floods depend on the lags, and we did not try the probes. So the crate has fewer timers, and no fewer lines.
 
-## Open
+## Open at that time
 
 - **All builders at half of their need** recover, but not cleanly. Among 1,000 nodes no queue was left 5 s after, and the catching up then filled one again. Some rescues took over ten seconds. A simulated link that has lost a packet sends only 14 kB in each round trip until it has caught up, which is about what a link between builders carries. That may prolong it, and was not tested.
 - **A builder carries 21,800 packets in an exit among 12,000**, and the aim is 15,000. Heartbeats take 6,300, gossip 4,000, and first dials for rescues about 2,000.

@@ -82,6 +82,7 @@ pub(crate) struct Ways<'a> {
     /// See [`Builders`](crate::builders::Builders).
     pub spared: BuilderSet,
     pub swamped: BuilderSet,
+    pub are_crowded: bool,
     /// Every builder of the network.
     pub all: BuilderSet,
     pub neighbours: &'a mut Neighbours,
@@ -242,7 +243,8 @@ impl Carrier {
         }
     }
 
-    /// A search goes to one builder if the courier has a link. Otherwise it spreads, but only as far as pools hold it.
+    /// A search goes to one builder if the courier has a link. Otherwise it spreads, but only as far as pools hold it,
+    /// and in a large network only from its source's neighbours.
     fn pass_search_on(
         &mut self,
         from: LinkId,
@@ -250,9 +252,11 @@ impl Carrier {
         ways: Ways<'_>,
         cx: &mut Context<'_>,
     ) {
+        // If a fifth of the relays have no courier, each would give it to three more, and thousands to one builder.
+        let may_spread = !ways.are_crowded || request.path.is_empty();
         let mut links = match &request.body {
             _ if !ways.builders.is_empty() => Vec::new(),
-            Body::Parcel(_, txs) if is_pooled_but_for_joints(txs, cx.pool) => {
+            Body::Parcel(_, txs) if may_spread && is_pooled_but_for_joints(txs, cx.pool) => {
                 ways.neighbours.for_search(true, cx.now)
             }
             _ => ways.neighbours.next_hops(cx.routes, from, request.wanted, 0).to_vec(),

@@ -361,12 +361,13 @@ impl Delivery {
         let (Some(carrier), Some(request)) = (&mut self.carrier, request) else { return };
         let Sender { courier, builders, neighbours, .. } = &mut self.sender;
         let (all, spared, swamped) = (builders.others, builders.spared(), builders.swamped);
+        let are_crowded = builders.are_crowded();
         let builders = courier.links_to(builders.ready(cx.now));
         let lagging = courier.lagging(cx.now);
         carrier.pass_on(
             from,
             request,
-            Ways { builders, lagging, spared, swamped, all, neighbours },
+            Ways { builders, lagging, spared, swamped, are_crowded, all, neighbours },
             cx,
         );
     }

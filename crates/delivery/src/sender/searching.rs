@@ -80,6 +80,10 @@ impl Sender {
         {
             return None;
         }
+        // Most builders say why they are silent, and every courier-less node's payments would bring them a flood.
+        if !parcel.is_rescue() && is_most(self.builders.congested, expected) {
+            return Some(cx.now + ROUND[1]);
+        }
         let occasion = match parcel.searched_at {
             Some(at) if cx.now < at + REPEAT_AFTER => return Some(at + REPEAT_AFTER),
             Some(at) if !is_owed && at <= parcel.answered_at => Occasion::Renewal,
