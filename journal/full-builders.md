@@ -35,7 +35,9 @@ The first five seconds take 15,900, and the worst five after a reorganization of
 7. **A congested builder passes on no payment, and answers no retry and no question.** Those answers cross its queue four times, so they were too late to save a retry. Gossip takes the payment. If most builders are congested, payments go on until they are 1.5 s late.
 8. **One that says so is spared**: it is no entry, is asked nothing, and relays pass on no Ask for it. It beats 2 s less often.
 9. **While most say so, builders ask each other a quarter as much**, and a rescue that some have answered gets no second copy for all.
-10. **Urgent messages beyond 2,000 a second go in the batches.**
+10. **Urgent messages beyond 2,000 a second go in the batches.** One rescue that enters at a builder makes 78. This was a wrong guess at the bursts below, and no run has shown a gain from it.
+11. **In a large network a search spreads only from its source's neighbours.**
+12. **Nobody searches for a payment while most builders say that they are congested.**
 
 | Six slow among 12,000, seed 1 | Offered to the six, for their room | Dropped, a second | Late rescues; the slowest, s | The others' p99, s; growth |
 |---|--:|--:|--:|--:|
@@ -44,16 +46,14 @@ The first five seconds take 15,900, and the worst five after a reorganization of
 | Rules 1 to 8 | 10,560 for 8,800 | 779 | 0; 8.0 | 0.31; 16% |
 | The same with the feed | 10,548 for 8,900 | 728 | 0; 7.8 | 0.18; 12% |
 
-The others' p99 is decided by one second, in which three of them passed on a burst of urgent requests. The last run had no such burst, so we saw only its packets and not its source. Rule 10 bounds it whatever that is. We have not seen it at work. The commit "Try ten ways to spare a builder's network" has a switch for most rules, but there was no time to run each alone.
-
-RESULTS_REST
+The others' p99 was decided by bursts, in which one healthy builder got up to 10,000 urgent parcels in a second. The last run had none by luck, and seed 2 had several. They were [searches](bugs/search-floods-a-large-network.md), and rules 11 and 12 are for them. The commit "Try ten ways to spare a builder's network" has a switch for most rules, but there was no time to run each alone.
 
 ## Wrong guesses
 
 - **We expected the slower heartbeats of the last page to cure the late rescues.** They took 15 down to 5.
 - **A lower floor makes the gate harder**, since the room is 60% of the need, and what was cut could have been shed. The first rules left 11,900 packets for a room of 9,800.
 - **Leaving payments to gossip whenever a builder is congested** made one take 9.8 s in `censors`, where all heartbeats are a second late and ten builders withhold. Hence the end of rule 7.
-- **Rule 7 among three builders kept their queues full**, in five runs of six of `stress_model.py`. Nobody there stops asking, so what was dropped came again. Rules 6 to 10 are for more than eight.
+- **Rule 7 among three builders kept their queues full**, in five runs of six of `stress_model.py`. Nobody there stops asking, so what was dropped came again. Rules 6 to 12 are for more than eight.
 - **Keeping a congested builder's gossip from hurrying** saved a tenth of its packets among 100 nodes, and drained no more queues. It was not kept.
 - **We thought the census was held up by one thread.** It uses all that it gets: 22 minutes of CPU for 12,000 nodes in a release build, and 32 without LTO. Its profile is flat, with no function over 7%, since each event finds its node's memory cold. A scan of the builders that was quadratic took 40% of the first seconds, and is gone. So it is hardly faster.
 - **The census dropped samples.** A time to the 34 was recorded only if it came before that to 95% of all, which left out a calm quarter. All are recorded now.
