@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-722 of 745 are fixed, and 13 are physical limits.
+725 of 748 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -511,6 +511,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rival-of-a-side-member-stops-a-ladder](rival-of-a-side-member-stops-a-ladder.md) | 2 | broken promise | fixed |
 | [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
 | [rush-under-attack-makes-payments-late](rush-under-attack-makes-payments-late.md) | 2 | broken promise | fixed |
+| [search-floods-a-large-network](search-floods-a-large-network.md) | 2 | broken promise | fixed |
 | [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | fixed |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |

@@ -7,6 +7,7 @@ mod hostile;
 mod links;
 mod refused;
 mod rounds;
+mod searches;
 mod uplinks;
 
 use std::collections::VecDeque;
