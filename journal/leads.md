@@ -4,7 +4,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Seen, and not traced
 
-- A group's ladders may have overpaid in seeds 980034 and 980035 of [the random histories](runs/histories.md#with-the-stricter-checker).
 - Without a courier, the hostile benchmark's worst p99 was 0.89, 1.25 and 0.38 s, against 0.56, 0.50 and 0.58 s at 5c6418f6. Both slow runs were in the class with one honest peer. [The runs](runs/cost-of-fixes.md) have the rest.
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.

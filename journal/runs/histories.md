@@ -138,9 +138,9 @@ The audits of the two stopped runs each asked for over 15,000 quotes, one at a t
 | 970004 | A false alarm. The price rose from 1.5 to 11 sat/vB just before a block, between two readings. The checker now reads it from that block too. |
 | 980007 | A false alarm. The cheat was pooled at the arming, beside a fee coin and with no `funding`, so the count began with the firing. |
 | 980020 | A false alarm. Only two rungs of a bump double-spent the old rung, which therefore went on. |
-| 980031 | [A bug](../bugs/bump-of-a-conflicted-record-spares-its-remainder.md), which is open |
+| 980031 | [A bug](../bugs/bump-of-a-conflicted-record-spares-its-remainder.md), now fixed |
 | 980029 | A false alarm that was not taught. A full relay allowed three transactions by its saving price, and did not pool them. Two were remainders, whose status has no refusal. The third was of a ladder whose top rung every builder held. |
-| 980034 | Not traced. A group's ladder went from rung 3 to rung 5 as the block with rung 3 arrived, three blocks before its deadline. The checker allows rung 4. |
-| 980035 | Not traced. Two of a group's ladders climbed to rung 8 for one rival of their parent, 34 ms apart, while a member was paused. That looks like a real breach of rule 5. |
+| 980034 | [A bug](../bugs/refusal-of-an-old-rung-raises-the-new-one.md), now fixed |
+| 980035 | A real breach, and probably [this bug](../bugs/members-pick-different-payers.md), which is open |
 
 The checker still fails the records that had bugs. So the goal of 20 clean seeds is met for the narrow workload, and not for the wide one.

@@ -142,6 +142,10 @@ pub(super) fn builders_counted(
 ) -> bool {
     let Some((slot, record)) = owner_of(reconciler, *id, *txid) else { return false };
     let Some(mut climb) = reconciler.ladders.get(slot) else { return false };
+    // The log or an import can move a ladder before its next reconciliation has replaced the parcel.
+    if reconciler.records.cache.get(slot).is_some_and(|sent| sent.rung != climb.shown()) {
+        return !climb.is_on_top();
+    }
     if receipts.refusing.is_empty() {
         if reconciler.ladders.note_delivery((slot, &record), receipts, cx) {
             reconciler.make_due(slot);

@@ -4,6 +4,7 @@ mod beaten;
 mod fellows;
 mod goals;
 mod hindrances;
+mod parked;
 mod side_members;
 mod telling;
 mod trust;

@@ -16,15 +16,17 @@ pub(super) struct TestLog {
     is_leading: bool,
     awaits_records: bool,
     pub has_old_member: bool,
-    entries: Vec<Vec<u8>>,
+    pub has_other_leader: bool,
+    pub is_catching_up: bool,
+    pub entries: Vec<Vec<u8>>,
     applied: usize,
-    notes: Vec<Vec<u8>>,
+    pub notes: Vec<Vec<u8>>,
     tokens: u64,
 }
 
 impl Log for TestLog {
     fn leader(&self) -> Option<NodeId> {
-        self.is_leading.then_some(NodeId([0; 32]))
+        (self.is_leading || self.has_other_leader).then_some(NodeId([0; 32]))
     }
 
     fn may_judge(&self) -> bool {
@@ -36,7 +38,7 @@ impl Log for TestLog {
     }
 
     fn is_caught_up(&self) -> bool {
-        true
+        !self.is_catching_up
     }
 
     fn restraint(&self) -> Restraint {
