@@ -162,3 +162,36 @@ The review had asked the old member itself to end the ladder. It does not: it st
 The histories' checker also [learned four rules](runs/histories.md#with-the-stricter-checker) from false alarms. The tower's model learned one from seed 500475. A ladder had fired, was armed again with other `blocks` while its parent was gone, and was then disarmed. The node keeps the `blocks` that had fired, since the wallet has taken the others back. The model now demands that, and the specification says it.
 
 The restores' model had let a repeat after a loss end any record, which covered [a bug](bugs/repeat-after-a-loss-ends-a-restored-bump.md). It now allows that only for a row that was armed since the loss, and only until the first call is restored. Where a backup has left the first call out as outbid, the repeat may end only what was saved since the loss.
+
+## The review from 5d1e863f on
+
+A separate model review read the changes to existing tests, checkers, scenarios and benchmarks up to fb6bd22e. It ran none of them, and tightened none. No test was newly ignored. Four were deleted, with the `fork` that they tested.
+
+### Looser
+
+| Check | What could pass | The cure |
+|---|---|---|
+| `lab/load/src/spread/faults.rs`, the span of a cut | A late package or a missed deadline just outside the cut. The excuse runs from the first cut-off host's silence to the last one's end. A clock that takes over 100 ms counts as silent, so one starved host stretches it for all. `large-report` demands that the cut was long enough, and not that it was short enough. | Miss a goal if the span is over the planned one by a tenth. Until then, compare the line `Cut off` with the schedule. |
+| `cycling-input` | A feed that defeats restoration. Both halves run without the feed, so the scenario is the old one, but no longer of the default node. The hostile benchmark's class `cycled` and the simulator's cycles still have the feed. | A third run, with the defence and the feed, which must hold. |
+| `gossip/tests/feeding.rs` | A node that is short of time, and takes no offers for 20 s where it was 6. A stale upstream that is kept for 4 s where it was 2, though the bound of 3 s on its lag stands. The specification lets an overloaded relay do without offers, and has neither time. | Name the 20 s among the limits. |
+| `a_herd_that_slow_builders_are_answering_stays_off_the_carriers` | Retries when every builder is slow. Now only half are, so that the test fails without its rule. | Run both workloads. |
+| `stand_in_cases.py`, and `an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw` | The loss of a call that is made before a merge from a store whose clock is fast. The first now merges earlier, and in the second the node has met that stamp. | That is an accepted change, which the manual states. Its worst form is [an open bug](bugs/one-fast-stamp-outranks-another-stores-later-calls.md) with a case. |
+| `arming/stamps.rs` | Stamps that run ahead for no cause. It no longer asks that an unrelated call keep to the clock, which is an accepted change too. | Assert that where no clock was ever fast. |
+| `histories/ladder_checks.py`, the price of a block | A climb just before a block, for a price that no pool had. The block and the pool after it may have rivals of each other, or later arrivals. | Count only what was sent to a node before the block. |
+| The tower's model, `take_back_blocks` | A wrong deadline, if a fired ladder was armed again with other `blocks` and disarmed beside another action. | Allow just the two values. |
+
+### Wider, and right by the specification
+
+- **With a cut, `ferro check` decides the large run's gates.** It stops a package's clock only while that is cut off, and must have judged all that the gates counted. The merge fails if it finds anything broken. A planned cut that did not happen excuses nothing, and misses a goal. A missing or short record now fails.
+- **`may_be_void`** allows `superseded` for a group's call without a verdict. It now needs another call that bears on it, and excuses nothing at a lone node.
+- **`always_beats`** follows the rule that every later rung must beat a member. **`may_count_from_firing`** follows the table of an armed ladder's count.
+- **The ladder's property** allows a climb for a side member only from the first rung, and forbids it above.
+- **A group's merge goes by stamps**, and both orders are checked. The tests of forks give the node the lost store's key in place of a `fork`.
+- **`backups.rs`** waits for a tip and a state that it had asserted, since an offer can now go ahead of the node's own switch.
+- **The herd's last poll** counts a confirmed close as arrived, as its other polls do.
+
+### As strict, or stricter
+
+The audit of saved records lost three excuses, and the model of restores most of `without_history`. The census no longer drops the packages that most builders had first. Questions about a growing herd may come after 3 s, as their rule now says, and the herd has less time to arrive. The Electrum wallet's test allows a third state, and now checks both balances. Two cases wait for the right node or repeat their set-up, and promise the same. `.ci/run` goes on after a failure, and still fails.
+
+The hostile benchmark has five more attacks, and it and the herd spend confirmed coins, so their figures are not comparable with older ones. Nor are those of `benches/blocks.rs`, which now admits in batches. The large run has three more faults. Its calm part is two minutes where it was three, and its split attacks begin 160 s after the storm has settled. `--simulated-exit` is easier, but is off by default and named in the report.
