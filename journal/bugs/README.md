@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-725 of 748 are fixed, and 13 are physical limits.
+726 of 750 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -22,6 +22,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
+- If a rival is in the way of several ladders while their group has no leader, more than one of them may pay for it once a leader comes. Only a lower top rung limits that. ([Details](members-pick-different-payers.md))
 
 ## All
 
@@ -499,6 +500,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [payments-have-no-receipt-events](payments-have-no-receipt-events.md) | 2 | broken promise | fixed |
 | [payments-trickle-back-through-carriers](payments-trickle-back-through-carriers.md) | 2 | broken promise | fixed |
 | [receipts-lag-through-carriers](receipts-lag-through-carriers.md) | 2 | broken promise | fixed |
+| [refusal-of-an-old-rung-raises-the-new-one](refusal-of-an-old-rung-raises-the-new-one.md) | 2 | broken promise | fixed |
 | [renewal-that-leaves-its-authority-is-taken](renewal-that-leaves-its-authority-is-taken.md) | 2 | broken promise | fixed |
 | [repeat-hides-a-beaten-payment](repeat-hides-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [repeat-hides-a-remainder-from-its-abandonment](repeat-hides-a-remainder-from-its-abandonment.md) | 2 | broken promise | fixed |
@@ -710,6 +712,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lost-notice-waits-for-a-dead-link](lost-notice-waits-for-a-dead-link.md) | 3 | broken promise | fixed |
 | [lowered-tip-loses-what-was-final](lowered-tip-loses-what-was-final.md) | 3 | broken promise | fixed |
 | [many-climbs-drain-the-reserve](many-climbs-drain-the-reserve.md) | 3 | broken promise | fixed |
+| [members-pick-different-payers](members-pick-different-payers.md) | 3 | broken promise | **open** |
 | [mended-clock-keeps-junk](mended-clock-keeps-junk.md) | 3 | broken promise | fixed |
 | [missed-probes-undo-a-refill](missed-probes-undo-a-refill.md) | 3 | broken promise | fixed |
 | [net-up-waits-for-a-builders-relays](net-up-waits-for-a-builders-relays.md) | 3 | broken promise | fixed |
