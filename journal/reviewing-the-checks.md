@@ -176,6 +176,8 @@ A separate model review read the changes to existing tests, checkers, scenarios 
 | `gossip/tests/feeding.rs` | A node that is short of time, and takes no offers for 20 s where it was 6. A stale upstream that is kept for 4 s where it was 2, though the bound of 3 s on its lag stands. The specification lets an overloaded relay do without offers, and has neither time. | Name the 20 s among the limits. |
 | `a_herd_that_slow_builders_are_answering_stays_off_the_carriers` | Retries when every builder is slow. Now only half are, so that the test fails without its rule. | Run both workloads. |
 | `stand_in_cases.py`, and `an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw` | The loss of a call that is made before a merge from a store whose clock is fast. The first now merges earlier, and in the second the node has met that stamp. | That is an accepted change, which the manual states. Its worst form is [an open bug](bugs/one-fast-stamp-outranks-another-stores-later-calls.md) with a case. |
+| `large-report`, the narrow network | A fault that held for only half of its 15 s, since it now goes by the median second and not the mean. | Allow a fixed start of a few seconds, and take the mean of the rest. |
+| `large-run --small` | Deadlines that are missed in full blocks. Its blocks were made four times larger after 733 were. The whole run's are unchanged. | Publish no figure from it: it tries only the timetable. |
 | `arming/stamps.rs` | Stamps that run ahead for no cause. It no longer asks that an unrelated call keep to the clock, which is an accepted change too. | Assert that where no clock was ever fast. |
 | `histories/ladder_checks.py`, the price of a block | A climb just before a block, for a price that no pool had. The block and the pool after it may have rivals of each other, or later arrivals. | Count only what was sent to a node before the block. |
 | The tower's model, `take_back_blocks` | A wrong deadline, if a fired ladder was armed again with other `blocks` and disarmed beside another action. | Allow just the two values. |
