@@ -165,13 +165,14 @@ The restores' model had let a repeat after a loss end any record, which covered 
 
 ## The review from 5d1e863f on
 
-A separate model review read the changes to existing tests, checkers, scenarios and benchmarks up to fb6bd22e. It ran none of them, and tightened none. No test was newly ignored. Four were deleted, with the `fork` that they tested.
+A separate model review read the changes to existing tests, checkers, scenarios and benchmarks up to 46c062b5. It ran none of them, and tightened none. No test was newly ignored. Four were deleted, with the `fork` that they tested.
 
 ### Looser
 
 | Check | What could pass | The cure |
 |---|---|---|
 | `lab/load/src/spread/faults.rs`, the span of a cut | A late package or a missed deadline just outside the cut. The excuse runs from the first cut-off host's silence to the last one's end. A clock that takes over 100 ms counts as silent, so one starved host stretches it for all. `large-report` demands that the cut was long enough, and not that it was short enough. | Miss a goal if the span is over the planned one by a tenth. Until then, compare the line `Cut off` with the schedule. |
+| `no_rescue_is_late_although_all_builders_are_slow`, at 46c062b5 | Any violation in that census. The test had demanded none, and that the queues drain. It now asks only that nothing is late. | Demand a pass again, or name the violation as a known bug. |
 | `cycling-input` | A feed that defeats restoration. Both halves run without the feed, so the scenario is the old one, but no longer of the default node. The hostile benchmark's class `cycled` and the simulator's cycles still have the feed. | A third run, with the defence and the feed, which must hold. |
 | `gossip/tests/feeding.rs` | A node that is short of time, and takes no offers for 20 s where it was 6. A stale upstream that is kept for 4 s where it was 2, though the bound of 3 s on its lag stands. The specification lets an overloaded relay do without offers, and has neither time. | Name the 20 s among the limits. |
 | `a_herd_that_slow_builders_are_answering_stays_off_the_carriers` | Retries when every builder is slow. Now only half are, so that the test fails without its rule. | Run both workloads. |
