@@ -8,12 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-726 of 750 are fixed, and 13 are physical limits.
+727 of 750 are fixed, and 13 are physical limits.
 
 ## Open
 
 - If a node's clock was once fast, then until that time has come its backup can end calls that a new machine acknowledged before the restore. Restore before wallets reconnect, or copy `node.key.*` with the key. ([Details](one-fast-stamp-outranks-another-stores-later-calls.md))
-- If two builders cannot reach each other, and only relays join them, a transaction can take 40 s or more to reach the one that its wallet cannot dial. Keep the builders linked, or set `gossip.feed = false` on the relays between them. ([Details](nothing-crosses-between-two-feeds.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -492,7 +491,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
-| [nothing-crosses-between-two-feeds](nothing-crosses-between-two-feeds.md) | 2 | broken promise | **open** |
+| [nothing-crosses-between-two-feeds](nothing-crosses-between-two-feeds.md) | 2 | broken promise | fixed |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
 | [package-of-over-64-with-ancestors-is-never-sent-again](package-of-over-64-with-ancestors-is-never-sent-again.md) | 2 | broken promise | fixed |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | fixed |

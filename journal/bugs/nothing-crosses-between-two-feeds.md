@@ -1,15 +1,11 @@
 # nothing-crosses-between-two-feeds
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** [directed cases against the feed](../runs/feed-and-retries.md)
 - **Cases:** `payments_cross_from_one_builders_feed_to_anothers`, `builders_packages_cross_from_its_feed_to_anothers`
-- **Tests:** none
-
-## Known issue
-
-If two builders cannot reach each other, and only relays join them, a transaction can take 40 s or more to reach the one that its wallet cannot dial. Keep the builders linked, or set `gossip.feed = false` on the relays between them.
+- **Tests:** `packages_cross_between_the_feeds_of_builders_that_only_relays_join`
 
 ## How it showed
 
@@ -19,8 +15,12 @@ It also shows where no builder publishes an address. With three builders, of whi
 
 ## Cause
 
-By the code, and by which pools held a late payment: each half follows its own builder, so the two relays that meet both say that they need no offers. That takes it for granted that every builder has what any has. Audits go only to inbound peers. What an audit brings is passed down the feed, and is offered to no fed relay on the way up. Only a pool sync is left.
+By the code, and by which pools held a late payment: each half follows its own builder, so the two relays that meet both say that they need no offers. That takes it for granted that every builder has what any has. Audits went only to inbound peers. What an audit brought was passed down the feed, and was offered to no fed relay on the way up. Only a pool sync was left.
 
-## What would fix it
+## Fix
 
-A relay could offer to a neighbour whose feed has another root, for as long as audits or syncs find what that root lacks. That was not tried.
+Audits go to every peer that has a feed, and what they find is offered on like anything else from outside it. A builder whose courier hears no other builder signs no stamps, so its relays take offers.
+
+## Cost
+
+A relay looks up twice as many names. Where each side of a cut has several builders, a package takes 3 to 6 s for each border between feeds that it must cross.

@@ -47,9 +47,12 @@ impl Node {
         let trails_for = self.readiness.trails_for(&self.situation());
         let has_courier = self.courier().hears_a_builder();
         let is_answered = self.delivery.is_answered(self.clock.now);
-        let is_cut_off =
-            !if self.courier().builder_count() > 0 { has_courier } else { is_answered };
         let (builders, now) = (self.chain.params().builders.len(), self.clock.now);
+        let is_cut_off = match self.is_builder() {
+            true => builders > 1 && !has_courier,
+            false if self.courier().builder_count() > 0 => !has_courier,
+            false => !is_answered,
+        };
         let mut context = Context {
             is_delivered: &|id| 2 * self.delivery.receipts(id, now).holding > builders,
             clock: self.clock,

@@ -1,7 +1,7 @@
-//! Audits: a node names what its feed brought some seconds ago, to those who could have followed it.
+//! Audits: a node names what its feed brought some seconds ago, to every neighbour that has a feed.
 //!
-//! The receiver looks the names up, keeps no state, and fetches what it lacks. So one honest outbound peer brings
-//! whatever an upstream leaves out. Heights are not compared, so a block holds up no audit.
+//! The receiver looks the names up, keeps no state, and fetches what it lacks. So one honest peer brings whatever an
+//! upstream leaves out, or only another root has. Heights are not compared, so a block holds up no audit.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,7 +14,6 @@ use ferro_wire::{Fingerprint, LinkId, Moment};
 
 use super::Feed;
 use super::backlog::Backlog;
-use crate::Direction;
 use crate::gossip::neighbour::Neighbour;
 use crate::gossip::packing::Listing;
 use crate::gossip::wants::Source;
@@ -24,9 +23,9 @@ use crate::gossip::{Context, Gossip};
 pub(in crate::gossip) const RIPE: Duration = Duration::from_secs(3);
 const AUDIT_EVERY: Duration = Duration::from_secs(3);
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// The names that the log holds, and the messages that one link can have waiting. Any more are left to a pool sync.
+/// The names that the log holds, and the messages that a chosen peer and a stranger can have waiting. Any more are left to a pool sync.
 const MAX_NAMES: usize = 1 << 17;
-const MAX_QUEUED: usize = 24;
+const MAX_QUEUED: [usize; 2] = [24, 4];
 
 #[derive(Default)]
 pub(super) struct Audits {
@@ -56,9 +55,9 @@ impl Audits {
     }
 
     /// Says whether there was room.
-    pub(super) fn queue(&mut self, link: LinkId, offers: Vec<Offer>, now: Moment) -> bool {
-        let queued = self.queued.entry(link).or_default();
-        let has_room = queued.len() < MAX_QUEUED;
+    pub(super) fn queue(&mut self, from: &Neighbour, offers: Vec<Offer>, now: Moment) -> bool {
+        let queued = self.queued.entry(from.peer.link).or_default();
+        let has_room = queued.len() < MAX_QUEUED[usize::from(from.is_stranger())];
         queued.extend(has_room.then_some((now, offers)));
         has_room
     }
@@ -112,9 +111,8 @@ impl Gossip {
         }
         for (link, member) in &mut feed.members {
             let Some(neighbour) = self.common.neighbours.get_mut(link) else { continue };
-            let may_follow = feed.is_builder || neighbour.peer.direction == Direction::Inbound;
             let mut messages = Vec::new();
-            if member.is_owed_names || may_follow && member.standing.fed_from != Magnitude::MAX {
+            if member.is_owed_names || member.standing.fed_from != Magnitude::MAX {
                 messages = audit(&ripe, neighbour);
             }
             if member.is_owed_names && now >= member.named_at + AUDIT_EVERY {

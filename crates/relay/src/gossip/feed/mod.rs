@@ -26,6 +26,7 @@ mod upstream;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferro_chain::BuilderKey;
 use ferro_pool::Pool;
 use ferro_wire::gossip::feed::{FeedMessage, Standing};
 use ferro_wire::gossip::{Magnitude, bytes_of};
@@ -234,8 +235,8 @@ impl Gossip {
             // These were on their way when we left.
             FeedMessage::Dismiss | FeedMessage::Batch { .. } => {}
             FeedMessage::Audit(offers) => {
-                let is_heeded = !self.common.neighbours[&link].is_stranger() || !feed.is_fed();
-                if is_heeded && !(cx.is_ready && feed.audits.queue(link, offers, now)) {
+                if !(cx.is_ready && feed.audits.queue(&self.common.neighbours[&link], offers, now))
+                {
                     self.sync.note_missed(link, now);
                 }
             }
@@ -280,10 +281,16 @@ impl Gossip {
         wakes_at.min(self.feed.following.poll_timeout()).min(self.send_audits(cx))
     }
 
+    /// A builder that hears no other signs no stamps. Only relays join it to them, and those must then take offers.
+    fn root_key<'a>(&self, cx: &Context<'a>) -> Option<&'a BuilderKey> {
+        cx.roots.key.filter(|_| !cx.roots.is_cut_off || self.downloads.is_behind(cx.clock.now))
+    }
+
     /// Our distance from our root, if we have a feed to give.
     fn own_hops(&self, cx: &Context<'_>) -> Option<u8> {
         let Feed { is_on, is_builder, following, followers, .. } = &self.feed;
-        let hops = if *is_builder { cx.roots.key.map(|_| 0) } else { following.hops_to_give() };
+        let hops =
+            if *is_builder { self.root_key(cx).map(|_| 0) } else { following.hops_to_give() };
         hops.filter(|_| *is_on && cx.is_ready && !followers.is_busy(cx.clock.now))
     }
 

@@ -71,7 +71,9 @@ impl Gossip {
         if let Some(&key) = keys.last().filter(|_| is_found && accepted.replaced.is_empty()) {
             self.common.stats.audit_finds += 1;
             let least = self.feed.following.answers_above(now);
-            if cx.pool.chunk_feerate(key).is_some_and(|it| Magnitude::of_feerate(it) > least)
+            // Nor for what a stranger has made up to name.
+            if !self.common.neighbours[&link].is_stranger()
+                && cx.pool.chunk_feerate(key).is_some_and(|it| Magnitude::of_feerate(it) > least)
                 && let Some(upstream) = &mut self.feed.following.upstream
             {
                 upstream.misses.note_found(key, cx.pool.costly_signatures(txs) > 0, now);
@@ -80,12 +82,15 @@ impl Gossip {
         if is_found || self.feed.followers.count() > 0 && !self.feed.is_fed() {
             self.send_once(&keys, cx);
         }
-        if is_found && !self.announcer.is_besieged {
-            // Another's feed has brought it, so it is left to the feeds for good, unless somebody offers it.
+        if source != Some(Source::Sync) && self.feed.outside.try_spend(link, now) {
+            return;
+        }
+        if is_found && self.downloads.is_behind(now) {
+            // Every feed is late in an overload. Our own audits carry it on.
             for (key, tx) in added(package, cx.pool) {
                 self.common.inventory.marks.set((key, tx), Way::Held, now);
             }
-        } else if source == Some(Source::Sync) || !self.feed.outside.try_spend(link, now) {
+        } else {
             self.hold(package, false, cx.pool, now);
         }
     }

@@ -106,10 +106,10 @@ impl Gossip {
         let is_needed =
             owes_names || self.feed.followers.count() > 0 || self.feed.has_fed_neighbours();
         let sealing = &mut self.feed.sealing;
-        let Some(key) = cx.roots.key.filter(|_| is_needed) else {
+        if !is_needed || cx.roots.key.is_none() {
             sealing.skip_to(listed);
             return Moment::NEVER;
-        };
+        }
         let is_early = now + self.ticker.period / 2 < sealing.stamp_due;
         let is_sparse = (1..=GROUP.0).contains(&(listed - sealing.sealed));
         let is_due = !is_early || is_sparse && sealing.early_batches.try_spend(1, now);
@@ -125,8 +125,9 @@ impl Gossip {
         }
         if is_due {
             self.feed.sealing.stamp_due = now + STAMP_EVERY;
-            let stamp = Stamp::new(key, cx.clock.unix_ms, floor_of(cx.pool));
-            self.feed.followers.send(Some(Box::new(stamp)), &self.common, cx.outbox);
+            let sign = |key| Box::new(Stamp::new(key, cx.clock.unix_ms, floor_of(cx.pool)));
+            let stamp = self.root_key(cx).map(sign);
+            self.feed.followers.send(stamp, &self.common, cx.outbox);
         }
         self.feed.sealing.stamp_due.earlier_by(self.ticker.period / 2)
     }

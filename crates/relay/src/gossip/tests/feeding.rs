@@ -338,6 +338,25 @@ fn an_upstream_that_stalls_briefly_is_kept_and_only_a_node_with_time_takes_offer
 }
 
 #[test]
+fn packages_cross_between_the_feeds_of_builders_that_only_relays_join() {
+    for (middle, is_cut_off) in [((3, 4), false), ((4, 3), false), ((3, 4), true)] {
+        let mut mesh = Mesh::with_builders(6, 2);
+        (mesh.features, mesh.has_receipts) = (Features::FEED, true);
+        [(2, 0), (3, 2), (5, 1), (4, 5)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+        mesh.run_ms(SETTLING_MS);
+        mesh.link(middle.0, middle.1);
+        mesh.run_ms(PROMISED_MS);
+        assert_eq!([3, 4].map(|relay| upstream(&mesh, relay)), [Some(2), Some(5)]);
+        mesh.has_receipts = !is_cut_off;
+        mesh.run_ms(3_000);
+        let txs = [payment(0, 900), payment(1, 900)];
+        (0..2).for_each(|builder| mesh.submit(builder, &[&txs[builder]]));
+        mesh.run_ms(if is_cut_off { 1_500 } else { 8_000 });
+        assert!((0..6).all(|index| mesh.holds(index, &[&txs[0], &txs[1]])), "{middle:?}");
+    }
+}
+
+#[test]
 fn a_forged_stamp_ends_the_link() {
     let mut hostile = Hostile::new();
     hostile.beat(Vec::new(), |stamp| stamp.millis += 1);
@@ -359,6 +378,8 @@ fn junk_and_repeats_go_no_further_and_end_their_upstream() {
     for step_sat in [0, 1] {
         let mut hostile = Hostile::new();
         hostile.lag_ms(&payment(1, 900), |it| it.beat(Vec::new(), |_| {}));
+        hostile.beat(Vec::new(), |_| {});
+        let before = hostile.mesh.members[3].gossip.stats().bodies;
         for round in 0..50 {
             let packages =
                 (0..4).map(|at| vec![heavy(200_000 + step_sat * (4 * round + at))].into());
@@ -367,7 +388,7 @@ fn junk_and_repeats_go_no_further_and_end_their_upstream() {
             say(&mut hostile.mesh, PUPPET, 2, FeedMessage::Batch { packages: again, stamp: None });
         }
         assert_eq!(partings(&hostile.mesh, 2, "junk"), 1);
-        assert_eq!(hostile.mesh.members[3].gossip.stats().bodies, 2);
+        assert_eq!(hostile.mesh.members[3].gossip.stats().bodies - before, 1);
     }
 }
 
