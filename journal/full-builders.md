@@ -21,7 +21,7 @@ A builder's packets a second in the exit, among 12,000. Each rule bears on rows 
 | Rescues, payments and questions | 6,647 | 6,635 | |
 | **All** | **21,799** | **14,921** | |
 
-The first five seconds take 15,900, and the worst five after a reorganization of six blocks 20,137. The aims were 15,000 and 20,000. That peak has 2,470 for checks and 1,700 more for heartbeats, and is over in the next five.
+The first five seconds take 15,900, and the worst five after a reorganization of six blocks 20,137. Seed 2 has 15,060. The aims were 15,000 and 20,000. That peak has 2,470 for checks and 1,700 more for heartbeats, and is over in the next five.
 
 1. **A listener gets a heartbeat when its last is a period old.** That is 7.5 s among 9,600, and a change still goes round in five. An answer to an Ask counts, and a heartbeat rides along with any receipt.
 2. **No link for rescues is dialled to a crowded builder** until the main link has been slowed down, or has 16 requests open. Most nodes have one rescue in minutes, which went by the main link anyway. Forty dials followed it.
@@ -46,7 +46,35 @@ The first five seconds take 15,900, and the worst five after a reorganization of
 | Rules 1 to 8 | 10,560 for 8,800 | 779 | 0; 8.0 | 0.31; 16% |
 | The same with the feed | 10,548 for 8,900 | 728 | 0; 7.8 | 0.18; 12% |
 
-The others' p99 was decided by bursts, in which one healthy builder got up to 10,000 urgent parcels in a second. The last run had none by luck, and seed 2 had several. They were [searches](bugs/search-floods-a-large-network.md), and rules 11 and 12 are for them. The commit "Try ten ways to spare a builder's network" has a switch for most rules, but there was no time to run each alone.
+The others' p99 was decided by bursts, in which one healthy builder got up to 10,000 urgent parcels in a second. The last run had none by luck, and seed 2 had several. In its trace, 83,600 of 85,600 urgent requests that were for many builders were [searches](bugs/search-floods-a-large-network.md) of three hops or more, and rules 11 and 12 are for them. The commit "Try ten ways to spare a builder's network" has a switch for most rules, but there was no time to run each alone.
+
+| Six slow among 12,000, seed 2 | The others' packets: before; at worst | The others with a queue | Late rescues; the slowest, s | The others' p99, s |
+|---|--:|--:|--:|--:|
+| Rules 1 to 10, stopped after 20 s | 15,103; 19,935 | 1 | | |
+| With rules 11 and 12 | 15,103; 16,598 | 0 | 0 of 2,493; 7.8 | 0.18 |
+
+Payments still take up to 14 s to reach the six. No third seed was run.
+
+## The other troubles
+
+One run each, of seed 1, at 3,000 tx/s unless it says otherwise. None but `censors` had the end of rule 7, and none had rules 11 and 12.
+
+| Trouble | Nodes | The slowest rescue; payment, s | Verdict |
+|---|--:|--:|---|
+| `reorg` | 12,000 | 0.22; 0.47 | In time |
+| `partition`, from the healing, with rules 1 to 8 in part | 1,000 | 2.7; 2.7 | In time. The healing takes 80,000 packets a second for 5 s, and that run had no limit on them. |
+| `cut` | 300 | 1.3; 6.3 | In time |
+| `censors` | 300 | 1.8; 6.4 | In time |
+| `herd`, at 100 tx/s | 60 | 3.3 for the last close | In time |
+| `all-slow`, at 100 tx/s with 20 builders | 100 | 8.9; 12.4 | No rescue is late, where 54 were. Two builders end with a queue, where 19 did. |
+| `all-slow`, without rules 9 and 10 | 1,000 | 13.3; over 15 | **64 of 2,074 rescues were late**, and 12 builders ended with a queue. |
+| `all-slow` | 12,000 | stopped | **All 40 had queues ten seconds after.** Urgent parcels took up to 22,000 packets a second, probably searches. |
+
+On real processes, `stress_model.py --relays 40 --queue 2 --room 1.5 --narrow 3 --fault squeeze:15` **had drained in two runs of three**. In the third all queues stayed at about 2 s for the minute that followed, with four retries for each first copy. The program from before these rules drained in two of two. Little here applies to three builders, but we have not shown that it is not to blame.
+
+**So the recovery of builders that are all full is open**, and has no page among the bugs, since it has no test that fails. A source tries again every 1.5 s however late the builders are, and carriers drop those tries only from 1.5 s of lateness. Queues can settle there. Repeat `all-slow` among 12,000 first, now that searches no longer flood.
+
+Not run: `tools/storms`, `ferro bench --hostile`, and the herd on real processes. `crates/delivery` has 9,439 lines and 56 spans of time, where f7429a71 had 9,065 and 56.
 
 ## Wrong guesses
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-With six slow builders among 12,000 nodes, a healthy one now and then got 10,000 urgent parcels in a second, and had a queue of up to 1.3 s. With all slow, those took 22,000 packets a second of each, and all 40 still had queues ten seconds after.
+With six slow builders among 12,000 nodes, a healthy one now and then got 10,000 urgent parcels in a second, and had a queue of up to 1.3 s. Nearly all were searches that had come three hops or more.
 
 ## Cause
 
@@ -17,6 +17,6 @@ A relay without a courier gives a search to all of its 16 links. If a fifth have
 
 ## Fix
 
-Among more than 1,500 couriers, only the source's neighbours spread a search, and the others pass it along their routes. That is about 60 copies. Nobody searches for a payment while most builders say that they are congested.
+Among more than 1,500 couriers, only the source's neighbours spread a search, and the others pass it along their routes. That is about 60 copies. In one run it took the healthy builders from 19,900 packets a second to 16,600. Nobody searches for a payment while most builders say that they are congested.
 
 In such a network a search no longer finds a way that needs inbound links of two relays in a row beyond its source.
