@@ -27,3 +27,23 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 - `a_paused_peer_is_dropped_and_linked_again_when_it_resumes` timed out once, and passed 26 times since.
 - Two checks are wider than they need be. The model of restores accepts either outcome in [two situations](forks.md). The tower's model and simulator excuse arrivals after a rise of the floor, and any refusal whose only conflict is the trigger.
+
+## Open after the rehearsal of 312 nodes
+
+[Its page](rehearsals-with-faults.md) has the evidence, and the cures to try.
+
+- Over half of a herd's timed closes missed 95% of the builders. Three builders were starved, and the courier's window for repeats cannot pass 8,000 closes in ten seconds.
+- Over a tenth of those closes were not acknowledged in 15 s, on full hosts.
+- The herd's last check wants all builders and not 95%, and no record says which builder lacked a close.
+- After a cut with level sides, 48 payments were late that the larger side had confirmed, and their sources forgotten.
+- So were 26 other packages, mostly of the stand-ins' relays. That is not traced.
+- Builders that had been cut off took 3 to 14 s to switch to the winning side.
+- Fed relays hear four to ten offers for each transaction, and in the calm get nearly each twice.
+- Pool sync took over a tenth of a host late in the storm. No metric says what began its passes.
+- No host of 28 to 52 relays stayed 15% idle in the storm, and 86 relays answered that they were catching up.
+- A builder with nearly half of its cores stolen took blocks up to 86 s late.
+- The calm's p99 by courier was 0.37 s, against a goal of 0.25.
+- Ten payments were late behind the narrowed builders, and the storm's p99 was 5 to 9 s.
+- 544 of the director's rescues were late, probably because it polls through the narrowed links. One cycled rescue, due at 100 s, is not explained by that.
+- The builders' pools were only 84% full at the start.
+- 45 relays ended a block behind on a host that waited for its disk, and 32 transactions could not be asked about.

@@ -63,13 +63,95 @@ No density left 15% idle, with real signatures for the exit or without. Of 1.75 
 | What failed | Why |
 |---|---|
 | The calm's p99 by courier was 0.37 s | Two thirds of the slowest were at the hosts of 44 and 52, and 85% met a full host |
-| 13,906 of the herd's 15,000 were late | None was refused. The median was saved after 5.5 s and at its first builder 0.1 s later, but over half were not at 38 builders in 15 s. Two operators shared a full host. Why the other builders, about 38% idle, did not get them is **not traced**. The largest operator made 91,622 offers and asked 428,785 times. The count may be too high, since the herd's last check then missed closes that a block had confirmed |
+| 13,906 of the herd's 15,000 were late | None was refused. The operators' hosts were full, and so were three builders, where 95% allows two. The repair is too slow for a herd. [The trace](#why-the-herd-was-late) says how much of that is shown |
 | 544 of the director's rescues were late | All but one were due in the 20 s from the narrowing. The director polls through the narrow links, and a poll took 8.6 s. The observers beside the builders saw no rescue take over 9.4 s, so this is probably the measuring |
 | Ten payments were late, and the p99 was 5 to 9 s | The narrowed builders, which received 20 Mbit/s after 51. To the other 34 the p99 was then 0.8 s by courier, 3.1 without, and 10.9 for payments |
 | 86 relays and a builder answered for a time that they were catching up | The relays were on the hosts of 44 and 52. That builder also lagged for a minute around the reorganization |
 | The builders' pools were 84% full at the start | The fill now shares its 35 s with the herd's funding |
-| After the cut, 74 packages took up to 20 s more, 59 of them payments | The two sides had blocks of equal height. Builders that had been cut off got their last packages about as they took the next block, 14 to 25 s after the heal. We did not trace why those waited |
+| After the cut, 74 packages took up to 20 s more, 59 of them payments | 48 were payments that the larger side had confirmed, which their sources then forget. [The trace](#why-the-healed-cut-was-late) has the rest |
 | 45 relays ended a block behind, which counts as wrong | All were on the host of 52, whose tasks then waited for the disk 90% of the time |
+
+## Three failures, traced
+
+This is the run of 312. **Shown** means that the hosts' records, the profiles or the metrics of six relays show it. **Read** means that it is only read from the code of 65ca5c73. No cure has been tried.
+
+### Why the herd was late
+
+It came with the block at 86.5 s. **No record says which builder had which close**: the director keeps only percentiles of 292 timed closes, and the builders' observers do not watch them. So the builders below are suspects.
+
+| Part | Finding | Evidence |
+|---|---|---|
+| The miscount that fb6bd22e mended | None of it. The next block came at 146 s | Shown |
+| The director's polls | Little or none. The polls that saw a close arrive took 0.12 s at most, and only one of its other rescues was late around then | Shown |
+| The count | It is stricter than the promise. The last check wants a close at **all 40** builders, so one builder can make the 13,906. By the promise, over half of the timed closes were late | Read; shown |
+| Saving | Over a tenth were not even acknowledged in 15 s, on hosts that were 1 to 3% idle. 800 calls in flight, at the mean of 1.7 s, need 17 s for the largest operator's 8,000 | Shown; computed |
+| The builders | **Three were starved, and 95% allows two.** Builders 9, 25 and 29 had 47, 46 and 40% of their cores stolen, and were 12 to 14% idle. They took that block 5, 43 and 5 s late, and all others within 2 s | Shown |
+| Their gossip | In that minute they read 944, 574 and 717 of its messages a second, and the median builder 1,164. Rescues and payments still reached them with a p90 under 1.3 s | Shown |
+| The six attacked builders | We had suspected them. They took the block on time, were 24 to 49% idle, and had ordinary packages as soon as the rest. That does not clear them | Shown |
+
+The rest is read. A herd gets to 36 builders only in the classes that a full main loop serves last: gossip and repeats each weigh 12 in [the scheduler](../crates/relay/src/scheduler.rs), against 96 for rescues and 64 for payments.
+Gossip's windows also shut for up to 5 s while a node that is behind connects a block, and a herd comes with a block.
+
+**The courier's [window for repeats](../crates/delivery/src/courier/window.rs) then sets the pace.** `follow_herd` only delayed the start, by up to 6 s then and 3 s now. A close that a builder lacks goes as a repeat: one to a message, sharing the window with the questions.
+The window holds 4 to 128, so at a round trip of 0.2 s it passes 20 to 640 a second. **Even at its widest, 8,000 closes take over 12 s.**
+It grows only while answers come within 50 ms of the quickest, which a starved operator or builder prevents. Each `SlowDown` puts it back to 4, and a builder sends that once questions have used a quarter of the link's share for waste.
+Four in each 0.1 s would be [the 40 a second](bugs/payments-trickle-back-through-carriers.md) that one machine saw after questions. The courier's own budget for waste is not the limit, since accepted offers do not spend it.
+
+The largest operator's 91,622 offers and 428,785 questions are totals since its start. Two relays of that kind with no herd had made 11,000 and 14,000 offers, and one question about each close at 36 builders is 288,000.
+
+**Try first:** in `Sender::mend` of [steps.rs](../crates/delivery/src/sender/steps.rs), give a new close of a herd that a builder lacks to `offer_first`, and not to `offer_again`. It then goes in batches, among the rescues, with a window of 3.4 MB.
+Next, let `follow_herd` ask about a sample, and send a builder that lacks those the whole herd unasked. Neither helps the closes that are saved late, and a starved builder still needs nearly 2 s of a core for the signatures.
+
+### Why the healed cut was late
+
+The cut healed at 75.5 s. All 74 came from the larger side, and waited for the ten builders that had been cut off. None of the smaller side's 459 was late. This is shown:
+
+| Sent on the larger side | Sent | Late | The median reached 95% at, s |
+|---|--:|--:|--:|
+| **Payments that its block had confirmed** | 57 | **48** | 90.0 |
+| Other payments | 149 | 11 | 80.3 |
+| Packages that its block had confirmed | 286 | 6 | 79 |
+| Other packages | 641 | 9 | 78 |
+
+**A source forgets a payment once it confirms** (read). [`handle_confirmed`](../crates/delivery/src/sender/mod.rs) keeps a package for every builder, but a payment only for those that it has gone to by courier. A builder that is not heard is not expected to answer, so it is not among them.
+The two rules that [offer confirmed records again](../crates/sync/src/readiness/lagging_builders.rs) did not apply: one needs most builders to be lower, and the other a fork from before the node's start.
+No pool on that side has the payment either. So it can cross only in the block, which [`forks`](../crates/relay/src/forks/mod.rs) replays in order, 256 at a time, in the class of repairs. The next block ends that replay.
+
+That block had 171,569 transactions. By their traffic, the ten builders fetched it 2 to 7 s after the heal. The next came at 86 s, and they needed 3 to 14 s to switch to it.
+35 of the 74 reached their 38th builder within 0.3 s of its switch. The three builders that had the most packages late had 31 to 46% of their cores stolen.
+
+Of the other 26, 23 came from the stand-ins' relays, which each have the traffic of 487, and ten were packages of nodes without a courier. We suspect the [budgets for retries through carriers](../crates/delivery/src/sender/carried.rs), and did not trace it.
+
+**Try first:** have `handle_confirmed` also keep a payment for the builders that are not heard, or whose tips lack its block, and send it through carriers when they are heard again. `CONFIRMED_BYTES` already bounds those parcels.
+That makes every source resend at the heal, so it needs the census.
+
+### Why fed relays hear offers, and sketch
+
+**The offers have nothing to do with the reorganization.** The 6 to 12 million are totals since the start. These are three relays each, all fed when we looked:
+
+| Shown | Accepted | Offers for each | Duplicates for each | `Sketcher::name`, of a host |
+|---|--:|--:|--:|--:|
+| 54 s into the calm, host of 52 | 192,000 | 4.7 to 6.7 | 0.90 to 0.94 | 0.3% |
+| Late in the storm, host of 52 | 1.2 to 1.6 million | 6.0 to 10 | 0.41 to 0.84 | 7.7% |
+| The same, host of 28 | 1.6 million | 3.9 to 5.7 | 0.25 to 0.67 | 7.8% |
+
+So in the calm nearly every transaction came twice, and the feed saved little of the 7.5 offers that it was [built to end](feed.md). The calm's 17,000 to 24,000 offers a second would by themselves make 6 to 9 million.
+
+The likely cause is read. A builder's batch waits up to 500 ms, and an offer does not. In [outside.rs](../crates/relay/src/gossip/feed/outside.rs), what a relay fetches ahead of its feed is offered on at once, and `echo` passes on offers even of what the feed has just brought.
+So once offers start, from any relay that hurries or has no feed, they spread through the fed ones. `AT_ONCE` allows that 64 times a second **for each link**. With 20 links a relay then offers 1,280 a second to each, and hears up to 25,600, which is about what they heard.
+
+**Try first:** make `AT_ONCE` one budget for the node, shared fairly among its links, and echo nothing that came in a batch from a builder. The tests of censorship must still pass, since `echo` is there to stop an upstream that sends first.
+
+**We cannot lay the sketching to the reorganization either.** The storm's only profiles began 245 s in. That is 73 s after the reorganization, but 25 s after a host of 36 relays lost power, and the hosts of 28 were only 2 to 8% idle in the minute before the reorganization too.
+No metric counts passes or their causes. By reading [sync.rs](../crates/relay/src/gossip/sync.rs), each of these starts one through a pool of 430,000 transactions:
+
+- A new link, at both ends. The restarted relays made hundreds.
+- A neighbour's undone branch that the relay never had. 58 of 272 relays never showed that branch's tip.
+- Dropped offers or audits, and a feed that is left for overflow or withholding. Three of the six relays had left one so. An overload thus adds to itself.
+- A floor that falls with a block, on every link, from the old floor down. The pools were full.
+
+`SKETCHED_CHUNKS` allows all that two million chunks a second, which it takes for a fiftieth of a core. On the host of 28, naming alone took that much, and making the sketches half as much again. That is a third of the 0.10 core that a relay may have.
+**Try first:** count the passes by cause. Then let a fed relay make one pass at a time, with one outbound peer, and a tenth of that budget while it is behind.
 
 ## Where the time goes
 
@@ -98,11 +180,11 @@ So the typical rescue is within 1.6 times its limit, and mostly waits for the wo
 ## Before 12,000 can pass
 
 1. **A relay must cost at least a third less in the storm.** It used 0.15 to 0.17 core, and would have taken more. With the tunnel and the hypervisor at a fifth, 52 to a host and 15% idle leave it 0.10, and it needs 0.085 when calm.
-   Our guess was that signatures are the excess, but simulating the exit's left the hosts full. After the reorganization [the largest cost](../results/scale/rehearsals/312/profile.txt) is sketching and repairing pools, at over a tenth of a host, and each relay had heard 6 to 12 million offers.
-2. **A herd must get from its first builders to the rest**, on real hosts. Trace that first, with 40 builders and an idle operator.
+   Our guess was that signatures are the excess, but simulating the exit's left the hosts full. Late in the storm [the largest cost](../results/scale/rehearsals/312/profile.txt) is sketching and repairing pools, at over a tenth of a host. And [offers outrun the feed](#why-fed-relays-hear-offers-and-sketch) even in the calm.
+2. **A herd must reach a builder that is short of time**, by a quicker way than gossip or repeats. Its observers must say which builder had a close, and when.
 3. **The narrow network needs a ruling.** It is 5% of the storm's time and 15% of its builders, so while it binds no p99 to 95% of builders can meet 0.6 s. Either rescues cross 20 Mbit/s undelayed, or the goal is for the builders that it spares. We changed neither.
 4. **The director must not poll through a narrowed link.** Observers beside the builders should time its rescues too.
-5. **A healed cut must deliver within ten seconds** when its sides are level.
+5. **A healed cut must deliver within ten seconds** when its sides are level, so a source must keep a confirmed payment for the builders that it does not hear.
 6. **The fill needs more time**, and each of the herd's operators a host of its own.
 7. **A host of 52 needs a faster disk, or fewer writes.** It held 19 GB by the end, and used 23 of its 32 GB of memory.
 
