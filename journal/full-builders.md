@@ -66,7 +66,7 @@ One run each, of seed 1, at 3,000 tx/s unless it says otherwise. None but `censo
 | `cut` | 300 | 1.3; 6.3 | In time |
 | `censors` | 300 | 1.8; 6.4 | In time |
 | `herd`, at 100 tx/s | 60 | 3.3 for the last close | In time |
-| `all-slow`, at 100 tx/s with 20 builders | 100 | 8.9; 12.4 | No rescue is late, where 54 were. Two builders end with a queue, where 19 did. |
+| `all-slow`, at 100 tx/s with 20 builders | 100 | 8.9; 12.4 | No rescue is late, where 54 were. Two builders ended with a queue, where 19 did. With the search's fix and all later ones, none does. |
 | `all-slow`, without rules 9 and 10 | 1,000 | 13.3; over 15 | **64 of 2,074 rescues were late**, and 12 builders ended with a queue. |
 | `all-slow` | 12,000 | stopped | **All 40 had queues ten seconds after.** Urgent parcels took up to 22,000 packets a second, probably searches. |
 

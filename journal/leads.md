@@ -28,6 +28,14 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - `a_paused_peer_is_dropped_and_linked_again_when_it_resumes` timed out once, and passed 26 times since.
 - Two checks are wider than they need be. The model of restores accepts either outcome in [two situations](forks.md). The tower's model and simulator excuse arrivals after a rise of the floor, and any refusal whose only conflict is the trigger.
 
+## Open since the feed
+
+- Two hostile runs of twelve had [a late ordinary payment](questions-and-revivals.md#where-the-late-payments-come-from), during the reorganization.
+- [Three real builders that are all squeezed](full-builders.md) did not drain in one run of three.
+- `one-honest-peer` is [slower with the feed](feed.md), and so is a cut with several builders on each side.
+- `delivery_cases.py` fails seeds 9101 (`ordinary`) and 9111 (`island`) as `no-climb`. Only a side member is refused there, which the specification now allows, so the judge is out of date.
+- Instrumented for a profile, `ferro bench-saved --group` ended with error -20 in three runs of three. A release build passed its one run.
+
 ## Open after the rehearsal of 312 nodes
 
 [Its page](rehearsals-with-faults.md) has the evidence, and the cures to try.

@@ -171,10 +171,6 @@ A separate model review read the changes to existing tests, checkers, scenarios 
 
 | Check | What could pass | The cure |
 |---|---|---|
-| `lab/load/src/spread/faults.rs`, the span of a cut | A late package or a missed deadline just outside the cut. The excuse runs from the first cut-off host's silence to the last one's end. A clock that takes over 100 ms counts as silent, so one starved host stretches it for all. `large-report` demands that the cut was long enough, and not that it was short enough. | Miss a goal if the span is over the planned one by a tenth. Until then, compare the line `Cut off` with the schedule. |
-| `no_rescue_is_late_although_all_builders_are_slow`, at 46c062b5 | Any violation in that census. The test had demanded none, and that the queues drain. It now asks only that nothing is late. | Demand a pass again, or name the violation as a known bug. |
-| `cycling-input` | A feed that defeats restoration. Both halves run without the feed, so the scenario is the old one, but no longer of the default node. The hostile benchmark's class `cycled` and the simulator's cycles still have the feed. | A third run, with the defence and the feed, which must hold. |
-| `gossip/tests/feeding.rs` | A node that is short of time, and takes no offers for 20 s where it was 6. A stale upstream that is kept for 4 s where it was 2, though the bound of 3 s on its lag stands. The specification lets an overloaded relay do without offers, and has neither time. | Name the 20 s among the limits. |
 | `a_herd_that_slow_builders_are_answering_stays_off_the_carriers` | Retries when every builder is slow. Now only half are, so that the test fails without its rule. | Run both workloads. |
 | `stand_in_cases.py`, and `an_abandonment_with_a_fast_clock_does_not_end_a_package_that_it_never_saw` | The loss of a call that is made before a merge from a store whose clock is fast. The first now merges earlier, and in the second the node has met that stamp. | That is an accepted change, which the manual states. Its worst form is [an open bug](bugs/one-fast-stamp-outranks-another-stores-later-calls.md) with a case. |
 | `large-report`, the narrow network | A fault that held for only half of its 15 s, since it now goes by the median second and not the mean. | Allow a fixed start of a few seconds, and take the mean of the rest. |
@@ -182,6 +178,13 @@ A separate model review read the changes to existing tests, checkers, scenarios 
 | `arming/stamps.rs` | Stamps that run ahead for no cause. It no longer asks that an unrelated call keep to the clock, which is an accepted change too. | Assert that where no clock was ever fast. |
 | `histories/ladder_checks.py`, the price of a block | A climb just before a block, for a price that no pool had. The block and the pool after it may have rivals of each other, or later arrivals. | Count only what was sent to a node before the block. |
 | The tower's model, `take_back_blocks` | A wrong deadline, if a fired ladder was armed again with other `blocks` and disarmed beside another action. | Allow just the two values. |
+
+Four more were mended after the review:
+
+- The census of builders that are all slow had stopped asking that the queues drain. It asks again, and passes.
+- `cycling-input` runs without the feed, so `cycling-fed` now holds the default node to it.
+- One starved host could stretch the large run's cut, and its excuse with it. `large-report` now misses a goal for that.
+- An overloaded relay may go 20 s without offers, where it was 6. That is now among the limits.
 
 ### Wider, and right by the specification
 

@@ -13,6 +13,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 ## Open
 
 - If a node's clock was once fast, then until that time has come its backup can end calls that a new machine acknowledged before the restore. Restore before wallets reconnect, or copy `node.key.*` with the key. ([Details](one-fast-stamp-outranks-another-stores-later-calls.md))
+- If a rival is in the way of several ladders while their group has no leader, more than one of them may pay for it once a leader comes. Only a lower top rung limits that. ([Details](members-pick-different-payers.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -21,7 +22,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
-- If a rival is in the way of several ladders while their group has no leader, more than one of them may pay for it once a leader comes. Only a lower top rung limits that. ([Details](members-pick-different-payers.md))
 
 ## All
 
@@ -239,6 +239,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [leaderless-member-raises-a-parked-ladder](leaderless-member-raises-a-parked-ladder.md) | 1 | broken promise | fixed |
 | [leaders-ladder-outbids-a-followers-parked-bump](leaders-ladder-outbids-a-followers-parked-bump.md) | 1 | broken promise | fixed |
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
+| [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | **open** |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
@@ -711,7 +712,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lost-notice-waits-for-a-dead-link](lost-notice-waits-for-a-dead-link.md) | 3 | broken promise | fixed |
 | [lowered-tip-loses-what-was-final](lowered-tip-loses-what-was-final.md) | 3 | broken promise | fixed |
 | [many-climbs-drain-the-reserve](many-climbs-drain-the-reserve.md) | 3 | broken promise | fixed |
-| [members-pick-different-payers](members-pick-different-payers.md) | 3 | broken promise | **open** |
 | [mended-clock-keeps-junk](mended-clock-keeps-junk.md) | 3 | broken promise | fixed |
 | [missed-probes-undo-a-refill](missed-probes-undo-a-refill.md) | 3 | broken promise | fixed |
 | [net-up-waits-for-a-builders-relays](net-up-waits-for-a-builders-relays.md) | 3 | broken promise | fixed |

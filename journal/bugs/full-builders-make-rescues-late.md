@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the simulator's census
 - **Cases:** none
-- **Tests:** `no_rescue_is_late_although_all_builders_are_slow`
+- **Tests:** `no_rescue_is_late_and_the_queues_drain_although_all_builders_are_slow`
 
 ## How it showed
 

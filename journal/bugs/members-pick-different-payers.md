@@ -1,7 +1,7 @@
 # members-pick-different-payers
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** the tracing of seed 980035 of [the random histories](../runs/histories.md)
 - **Tests:** `members_that_have_picked_different_payers_pay_for_one_rival_once`
@@ -24,4 +24,4 @@ The test shows that with two members that hear the refusals in different orders.
 
 ## What would fix it
 
-A follower could start its second again when a leader comes, and keep a builder's request only as a doubt until then. Or a request could name its rivals, which changes the group's messages. Neither was tried.
+A follower could start its second again when a leader comes, and keep a builder's request only as a doubt until then. Or a request could name its rivals, which changes the group's messages. Neither was tried. By reading, the first is not enough: a follower whose second runs out again still picks its own payer, if only the builders have the rival.

@@ -112,6 +112,13 @@ pub static SCENARIOS: &[Scenario] = &[
         play: |stage| Box::pin(displacement::cycling_by_input(stage)),
     },
     Scenario {
+        name: "cycling-fed",
+        defence: "restoration beside the feed",
+        without: &[],
+        off: Off::Settings(&["pool.defences.restoration=false", "gossip.feed=false"]),
+        play: |stage| Box::pin(displacement::cycling_by_input(stage)),
+    },
+    Scenario {
         name: "cycling-child",
         defence: "the saved package",
         without: &["pool.defences.restoration=false"],

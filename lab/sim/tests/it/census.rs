@@ -1,6 +1,6 @@
 //! Each trouble of `census`, small. A collapse needs thousands of nodes, and is left to `tools/storms`.
 
-use crate::{assert_passes, sim};
+use crate::assert_passes;
 
 const SIZE: &str = "--nodes 100 --builders 20 --tx-per-s 100 --exits-per-s 10";
 
@@ -21,8 +21,8 @@ fn payments_pass_censors_by_one_honest_carrier_while_heartbeats_are_late() {
 
 /// Each has half of the packets that it needs for ten seconds.
 #[test]
-fn no_rescue_is_late_although_all_builders_are_slow() {
-    let summary = sim(&format!("census --trouble all-slow {SIZE}"));
+fn no_rescue_is_late_and_the_queues_drain_although_all_builders_are_slow() {
+    let summary = census("all-slow");
     assert!(summary.contested["rescues by courier"].max_s > 2.0, "no queue was full");
     assert!(summary.late == 0 && summary.eligible > 500, "{summary}");
 }
