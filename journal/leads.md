@@ -30,7 +30,8 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Open since the feed
 
-- Two hostile runs of twelve had [a late ordinary payment](questions-and-revivals.md#where-the-late-payments-come-from), during the reorganization.
+- In one hostile run on a starved host, a rescue by `sendrawtransaction` [never reached 95% of the builders](questions-and-revivals.md#with-the-feeds-attackers).
+- Three hostile runs of 15 had [late ordinary payments](questions-and-revivals.md#where-the-late-payments-come-from), during the reorganization.
 - [Three real builders that are all squeezed](full-builders.md) did not drain in one run of three.
 - `one-honest-peer` is [slower with the feed](feed.md), and so is a cut with several builders on each side.
 - `delivery_cases.py` fails seeds 9101 (`ordinary`) and 9111 (`island`) as `no-climb`. Only a side member is refused there, which the specification now allows, so the judge is out of date.

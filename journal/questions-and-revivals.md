@@ -90,14 +90,29 @@ The runs with early offers happened to have the quieter host. The pair of 9305 w
 
 The p99 follows the wait for the host more than the program, so these show neither a gain nor a loss. **The feed saves no CPU in this benchmark**, whose relays all serve wallets and are attacked.
 
+## With the feed's attackers
+
+bbafc12a adds a fresh profile, the feed's fixes and [the rules for full builders](full-builders.md). Its benchmark has five more attacks and cold coins, which f7429a71's lacks.
+
+| Seed | Program | Without `revived` | `revived` | A relay's µs; MiB | Gates | Wait for the host, s |
+|---|---|---|---|---|---|--:|
+| 9321 | f7429a71 | 10.8, 8.92, 10.9 | | 101; 406 | 2 rescues and 75 payments late | 753 |
+| 9321 | bbafc12a | 1.74, 9.93, never | 1.40, 1.40, 2.83 | 91; 365 | **4 rescues and 16 payments late** | 547 |
+| 9322 | f7429a71 | 0.90, 0.80, 1.16 | | 99; 370 | passed | 116 |
+| 9322 | bbafc12a | 0.33, 0.46, 0.70 | 0.44, 1.40, 1.27 | 95; 388 | passed | 2 |
+| 9323 | f7429a71 | 0.54, 0.53, 0.70 | | 98; 368 | passed | 14 |
+| 9323 | bbafc12a | 0.62, 0.66, 3.16 | 0.44, 0.80, 5.22 | 94; 391 | passed | 48 |
+
+Both failed while the cores waited for their host for 9 to 13 minutes in all. That does not explain a rescue by `sendrawtransaction` that never arrived, during the reorganization. **It is not traced**, and that run's logs were not kept. None of the four late rescues went by courier.
+
 ## Where the late payments come from
 
-`lab/tools/slowest` lists a run's slowest payments beside the moves of the tip. In 11 of these 12 runs the slowest was due while the two branches were made or switched, and in each of them the node had replied within a second. f7429a71 has the same tail, at up to 5.6 s.
+`lab/tools/slowest` lists a run's slowest payments beside the moves of the tip. In 11 of the 12 runs on seeds 9302 to 9313 the slowest was due while the two branches were made or switched, and in each of them the node had replied within a second. f7429a71 has the same tail, at up to 5.6 s.
 
 In two probed runs, every payment that took over 3 s was lacking at the flooded builder, and all but one only there. In the run that failed, most were lacking at two or three builders, the jammed one first. So the tail is at builders that switch branches while they are attacked, on a machine whose 48 nodes all switch at once. We did not find out whether such a builder had yet to read the payment, or had dropped it. The 17 late payments of seed 9302 did not come back in two runs of that seed.
 
 ## What is left
 
 - No run has met the goal of 0.35 s with `revived` counted.
-- Two runs of twelve with the new retries had a late ordinary payment. The next probe should log a carried payment's way through a switching builder's queues.
+- Three runs of 15 with the new retries had late ordinary payments. The next probe should log a carried payment's way through a switching builder's queues.
 - From the order to reorganize, a revived rescue still takes 3 to 8 s. Nearly all of that is the builders' own switch.
