@@ -201,3 +201,7 @@ Four more were mended after the review:
 The audit of saved records lost three excuses, and the model of restores most of `without_history`. The census no longer drops the packages that most builders had first. Questions about a growing herd may come after 3 s, as their rule now says, and the herd has less time to arrive. The Electrum wallet's test allows a third state, and now checks both balances. Two cases wait for the right node or repeat their set-up, and promise the same. `.ci/run` goes on after a failure, and still fails.
 
 The hostile benchmark has five more attacks, and it and the herd spend confirmed coins, so their figures are not comparable with older ones. Nor are those of `benches/blocks.rs`, which now admits in batches. The large run has three more faults. Its calm part is two minutes where it was three, and its split attacks begin 160 s after the storm has settled. `--simulated-exit` is easier, but is off by default and named in the report.
+
+### Changed since, and not reviewed
+
+`a_leader_below_the_tip_that_was_shown_refuses_nothing_for_good` failed 4 of 24 runs on busy cores, because its first call succeeded. That call can come before there is a leader, and in each failure that we read the package was saved at the member with the block and at another. The specification allows that, so the test was wrong. Its calls during the election now use a second package, and may succeed. Once there is a leader it demands an unclear error of both methods. It then passed 72 of 72.
