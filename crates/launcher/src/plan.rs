@@ -256,6 +256,13 @@ impl Plan {
         (self.hosts[host].address, self.first_port).into()
     }
 
+    /// Where a builder's host polls it for others. These ports follow those of the host's nodes.
+    pub fn post_address(&self, builder: &Member) -> SocketAddr {
+        let host = &self.hosts[builder.host];
+        let slot = (builder.placement.listen.port() - self.first_port) / 2;
+        (host.address, self.first_port + 2 * host.nodes() as u16 + slot).into()
+    }
+
     /// The network file, with every builder.
     pub fn network_file(&self) -> NetworkFile {
         let mut network = self.network.clone();
@@ -344,7 +351,7 @@ impl Plan {
             "the secret must be 64 hexadecimal digits"
         } else if addresses.windows(2).any(|pair| pair[0] == pair[1]) {
             "a host is listed twice"
-        } else if self.hosts.iter().any(|host| host.nodes() > free_ports / 2) {
+        } else if self.hosts.iter().any(|host| 2 * host.nodes() + host.builders > free_ports) {
             "a host has more nodes than ports"
         } else if self.hosts.iter().any(|host| host.attacks && host.nodes() > 0) {
             "a host that attacks runs no node"

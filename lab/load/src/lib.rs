@@ -123,6 +123,14 @@ pub enum LoadError {
     /// An attacker's process could not be started.
     #[error("cannot start an attacker: {0}")]
     Attacker(io::Error),
+    /// A builder's host could not open its post.
+    #[error("cannot listen at {address}: {error}")]
+    Listen {
+        /// The post's.
+        address: std::net::SocketAddr,
+        /// What went wrong.
+        error: io::Error,
+    },
     /// A hostile run was asked of a plan without attackers.
     #[error("no host of the plan attacks: see lab/load/README.md")]
     NoAttackers,
@@ -411,10 +419,14 @@ mod tests {
     use super::*;
 
     fn node() -> Node {
+        node_at(([127, 0, 0, 1], 1).into())
+    }
+
+    pub(crate) fn node_at(address: std::net::SocketAddr) -> Node {
         let entry = NodeEntry {
             name: "relay".into(),
             builder: false,
-            rpc: "http://127.0.0.1:1".into(),
+            rpc: format!("http://{address}"),
             auth: "user:password".into(),
             pid: 0,
             datadir: PathBuf::new(),

@@ -11,8 +11,8 @@ use ferro_chain::{BlockHash, OutPoint, Tx, Txid};
 use ferro_measure::{Arrivals, Event, Percentiles, Poll};
 use ferro_rpc::client::{CallError, Client};
 use ferro_workload::Submission;
-use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::time::MissedTickBehavior;
 
@@ -33,6 +33,7 @@ pub(super) struct Watchlist {
     gaps_us: Vec<u32>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Watched {
     pub(super) id: u64,
     pub(super) scheduled_us: u64,
@@ -41,6 +42,7 @@ pub(super) struct Watched {
 
 /// How to recognize one transaction: in a pool by what it spends, and in the chain by an output
 /// that nobody will spend. A parent without such an output is vouched for by its child.
+#[derive(Clone, Serialize, Deserialize)]
 struct Probe {
     spent: OutPoint,
     unspent: OutPoint,

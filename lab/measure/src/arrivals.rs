@@ -7,13 +7,15 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
+use serde::{Deserialize, Serialize};
+
 /// How many of `running` builders must hold a package: 95%, rounded up.
 pub fn quorum(running: usize) -> usize {
     (running * 95).div_ceil(100).max(1)
 }
 
 /// When a question was put to a node, and when its answer was back.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Poll {
     /// Just before the question was sent.
     pub asked_us: u64,

@@ -34,8 +34,8 @@ const BUILDERS_SHARE: Range<u64> = 1_010..1_400;
 const OFFERS_AT_ONCE: usize = 64;
 const FULL_PERCENT: f64 = 97.0;
 
-/// Returns how full the emptiest relay and the emptiest builder are, in percent. Each of the two
-/// shares is waited for with this `patience`.
+/// Returns how full the emptiest relay and the emptiest builder are, in percent. The two
+/// shares are waited for with this `patience`, of which the first may use half.
 pub(super) async fn fill(
     listing: &Listing,
     cast: &Cast,
@@ -49,18 +49,17 @@ pub(super) async fn fill(
     let for_relays = (cast.relay_pool_vbytes * 103 / 100 / FILLER_VBYTES) as u32;
     let for_builders = (cast.builder_pool_vbytes / FILLER_VBYTES) as u32;
     let shares = [
-        (0..for_relays, RELAYS_SHARE, relays),
-        (for_relays..for_builders, BUILDERS_SHARE, builders),
+        (0..for_relays, RELAYS_SHARE, relays, Instant::now() + patience / 2),
+        (for_relays..for_builders, BUILDERS_SHARE, builders, Instant::now() + patience),
     ];
     let mut senders = JoinSet::new();
-    for (numbers, feerates, pools) in shares {
+    for (numbers, feerates, pools, give_up) in shares {
         for (nth, builder) in shared.published.iter().enumerate() {
             let (all, feerates) = (numbers.clone(), feerates.clone());
             let own = all.clone().skip(nth).step_by(shared.published.len());
             let txs = own.map(move |number| filler(number, &all, &feerates));
             senders.spawn(hand_in(*builder, shared.id, txs));
         }
-        let give_up = Instant::now() + patience;
         while emptiest(pools).await < FULL_PERCENT && Instant::now() < give_up {
             sleep(Duration::from_millis(100)).await;
         }

@@ -1,7 +1,7 @@
 //! The benchmark's attacks and rescues, against a network on many hosts.
 //!
 //! One host, the *director*, plays the benchmark much as one machine would, by calling the nodes that
-//! have [`Parts`]. So one clock times all its rescues. Other hosts make the floods. They share a
+//! have [`Parts`]. A post beside each builder times its rescues. Other hosts make the floods. They share a
 //! [`Timetable`] and never talk. The ordinary traffic is left to [`spread`](crate::spread).
 
 use std::env::current_exe;
@@ -45,7 +45,7 @@ Unlike `ferro bench --hostile`: the six blocks that are undone are small. A floo
 what the network between the hosts carries. There are eight withholding relays however large the network is. The split
 attacks dial only the relays that take rescues. No victim's longest turn is measured, and no page cache is emptied. Delays are those of the plan.";
 
-/// The polls cross the network, and go to many more builders.
+/// The polls go to many more builders.
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 /// Rescues stop this long before the reorganization, whose rush of blocks would use up their deadlines.
 const BEFORE_REORGANIZATION: Duration = Duration::from_secs(15);
@@ -257,15 +257,15 @@ impl Role<'_> {
         let txs = block_in_place(|| funding::of(channels));
         sleep_until(timetable.fill).await;
         let mut phases = Phases::begin();
-        let patience = timetable.start.saturating_duration_since(Instant::now()) / 2;
-        let funding = funding::hand_in(listing, &txs, patience * 3 / 2);
+        let patience = timetable.start.saturating_duration_since(Instant::now());
+        let funding = funding::hand_in(listing, &txs, patience * 3 / 4);
         let (pools_filled_percent, ()) =
             tokio::try_join!(fill::fill(listing, cast, patience), funding)?;
         phases.end("filling");
 
         let (run, mut observers) = self.follow(listing, setup).await?;
         self.begin(&mut attackers).await?;
-        let lookout = Lookout::start(&run, POLL_PERIOD, &mut observers);
+        let lookout = self.lookout(&run, POLL_PERIOD, &mut observers);
         // The first block confirms the funding, and every node has had that by the second.
         let wallets = Wallets::new(&run, &entries, cast, lookout, attackers.informer())
             .funded(*timetable.blocks.get(1).unwrap_or(&timetable.settled), span);
@@ -319,6 +319,12 @@ impl Role<'_> {
         Ok(())
     }
 
+    fn lookout(&self, run: &Arc<Run>, period: Duration, tasks: &mut JoinSet<()>) -> Lookout {
+        let builders = self.parts.listed[..run.setup.builders].iter();
+        let posts = Vec::from_iter(builders.map(|builder| self.plan.post_address(builder)));
+        Lookout::with_posts(run, period, &posts, tasks)
+    }
+
     /// Plays the herd beside all the rest. If it is not over when it is awaited, all of it is late.
     fn start_herd(
         &self,
@@ -327,7 +333,7 @@ impl Role<'_> {
     ) -> impl Future<Output = Vec<rush::Row>> + use<> {
         let Timetable { herd: closes, ref blocks, .. } = self.timetable;
         let playing = blocks.get(1).filter(|_| closes > 0).map(|block| {
-            let lookout = Lookout::start(run, herd::POLL_PERIOD, observers);
+            let lookout = self.lookout(run, herd::POLL_PERIOD, observers);
             let stage = Stage { run: run.clone(), lookout, block_interval: *block - blocks[0] };
             let operators = self.parts.operators();
             tokio::spawn(herd::play_once(stage, closes, operators, *block - BEFORE_HERD))

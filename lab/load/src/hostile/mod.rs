@@ -97,8 +97,8 @@ pub(super) const HIGHEST_FLOOR: f64 = 10.0;
 const FLOODS_FOLLOW: Duration = Duration::from_millis(1_500);
 /// How far into the main phase its block comes, in percent.
 const BLOCK_AT_PERCENT: u32 = 60;
-/// For each of the two shares of the filler. The run goes on with pools that are not full, and fails.
-const FILL_PATIENCE: Duration = Duration::from_secs(20);
+/// For the filler. The run goes on with pools that are not full, and fails.
+const FILL_PATIENCE: Duration = Duration::from_secs(40);
 /// Longer than the traffic and the attacks are ever needed after the main phase.
 const OVERTIME: Duration = Duration::from_secs(120);
 

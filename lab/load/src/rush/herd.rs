@@ -285,8 +285,16 @@ async fn mark_missing(stage: &Stage, sent: &mut [Sent]) -> Result<(), CallError>
     let polls = builders.iter().map(|builder| {
         try_join_all(all.chunks(CALLS_PER_POLL).map(|part| poll(&builder.client, part)))
     });
-    for held in try_join_all(Vec::from_iter(polls)).await? {
-        sent.iter_mut().zip(held.concat()).for_each(|(sent, is_held)| sent.is_late |= !is_held);
+    for (held, builder) in try_join_all(Vec::from_iter(polls)).await?.into_iter().zip(builders) {
+        let held = held.concat();
+        if let lacking @ 1.. = held.iter().filter(|is_held| !**is_held).count() {
+            eprintln!(
+                "a builder on {} lacks {lacking} of {} in the herd",
+                builder.host,
+                held.len()
+            );
+        }
+        sent.iter_mut().zip(held).for_each(|(sent, is_held)| sent.is_late |= !is_held);
     }
     Ok(())
 }

@@ -55,6 +55,7 @@ use self::record::{Entry, Record};
 pub use self::script::{Hostility, Script};
 use self::vouchers::Vouchers;
 use super::hostile::hosts::{Parts, Role};
+use super::lookout::post;
 use super::recorder::Recorder;
 use super::watcher::GIVE_UP_US;
 use super::{LoadError, Node, Run, closing, monitor, sender, starting_tip};
@@ -192,6 +193,10 @@ impl Visit<'_> {
         for (node, builder) in share.iter().enumerate().filter(|(_, node)| node.builder) {
             let (run, timed, record) = (run.clone(), timed.clone(), record.clone());
             observers.spawn(messages::count(run.clone(), node, builder.index, record.clone()));
+            if script.hostility.is_some() {
+                let listener = post::open(plan.post_address(builder)).await?;
+                observers.spawn(post::serve(listener, run.clone(), node));
+            }
             let timed = (timed, script.patience_us());
             observers.spawn(observer::observe(run, node, builder.index, timed, record));
         }

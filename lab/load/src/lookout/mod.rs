@@ -3,24 +3,29 @@
 //! A poll shows a builder at some moment between the question and the answer. Every time here is
 //! rounded against the network, so it can be too long by a gap between polls and never too short.
 
+mod poller;
+pub(crate) mod post;
+
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ferro_chain::Tx;
-use ferro_launcher::Process;
 use ferro_measure::{Arrivals, Comeback, Poll, Return};
-use ferro_rpc::client::{CallError, RpcError};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
+use self::poller::{Holds, Packages, Poller, Round};
 use crate::Run;
 use crate::stages::Timeline;
-use crate::watcher::{BuilderView, Watched};
+use crate::watcher::Watched;
 
 /// A rescue that has not arrived after this long counts as never arriving.
 pub(super) const PATIENCE: Duration = Duration::from_secs(15);
+/// A builder whose post cannot be reached is polled from here for so long, and then the post is tried again.
+const WITHOUT_POST: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(super) struct Lookout {
@@ -29,9 +34,8 @@ pub(super) struct Lookout {
 }
 
 /// Some packages that one rescue wants to hear about.
-#[derive(Clone)]
 struct Subject {
-    packages: Vec<Arc<Watched>>,
+    packages: Packages,
     news: mpsc::UnboundedSender<Sighting>,
 }
 
@@ -39,8 +43,7 @@ struct Subject {
 struct Sighting {
     builder: usize,
     poll: Poll,
-    /// Whether it holds each package, in its pool or its chain. Absent if the builder is dead.
-    holds: Option<Vec<bool>>,
+    holds: Holds,
 }
 
 /// The sightings of one subject. Dropping it ends the polling.
@@ -51,9 +54,27 @@ pub(super) struct Watch {
 
 impl Lookout {
     pub(super) fn start(run: &Arc<Run>, period: Duration, tasks: &mut JoinSet<()>) -> Self {
+        Self::with_posts(run, period, &[], tasks)
+    }
+
+    /// For builders on other hosts, each with the address of its [`post`].
+    pub(super) fn with_posts(
+        run: &Arc<Run>,
+        period: Duration,
+        posts: &[SocketAddr],
+        tasks: &mut JoinSet<()>,
+    ) -> Self {
         let lookout = Self { run: run.clone(), subjects: Arc::default() };
-        (0..run.setup.builders)
-            .for_each(|builder| _ = tasks.spawn(lookout.clone().poll(builder, period)));
+        for builder in 0..run.setup.builders {
+            let (lookout, post) = (lookout.clone(), posts.get(builder).copied());
+            tasks.spawn(async move {
+                let Some(address) = post else { return lookout.poll(builder, period).await };
+                loop {
+                    _ = post::consult(&lookout, builder, address, period).await;
+                    _ = timeout(WITHOUT_POST, lookout.poll(builder, period)).await;
+                }
+            });
+        }
         lookout
     }
 
@@ -68,40 +89,31 @@ impl Lookout {
         Watch { run: self.run.clone(), news }
     }
 
-    async fn poll(self, builder: usize, period: Duration) {
-        let (node, mut view) = (&self.run.nodes[builder], BuilderView::default());
-        let mut ticks = tokio::time::interval(period);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut is_slow = false;
-        for round in 0.. {
-            ticks.tick().await;
-            let asked_us = self.run.now_us();
-            let due: Vec<Subject> = {
-                let mut subjects = self.subjects();
-                subjects.retain(|_, subject| !subject.news.is_closed());
-                // A builder that answers seldom is asked about everything each time.
-                let is_due =
-                    |subject: &&Subject| is_slow || subject.packages[0].is_due(asked_us, round);
-                subjects.values().filter(is_due).cloned().collect()
-            };
-            let packages: Vec<_> =
-                due.iter().flat_map(|subject| subject.packages.clone()).collect();
-            if packages.is_empty() {
-                continue;
-            }
-            // Only death takes a builder out of the count: one that is slow or deaf lacks the package.
-            let mut answers = match view.poll(&node.client, &packages).await {
-                Ok(answers) => Some(answers.into_iter()),
-                Err(error) if node.process.map_or(shows_death(&error), Process::is_gone) => None,
-                Err(_) => continue,
-            };
-            let poll = Poll { asked_us, answered_us: self.run.now_us() };
-            is_slow = u128::from(poll.answered_us - asked_us) > 10 * period.as_micros();
-            for Subject { packages, news } in due {
-                let holds = answers.as_mut().map(|all| all.take(packages.len()).collect());
-                _ = news.send(Sighting { builder, poll, holds });
-            }
+    async fn poll(&self, builder: usize, period: Duration) {
+        let mut poller = Poller::new(&self.run, builder, period);
+        loop {
+            let (round, answers) = poller.next(|| self.open_subjects()).await;
+            answers
+                .iter()
+                .for_each(|(number, holds)| _ = self.tell(*number, builder, round, holds));
         }
+    }
+
+    /// In the order of their numbers.
+    fn open_subjects(&self) -> Vec<Packages> {
+        let mut subjects = self.subjects();
+        subjects.retain(|_, subject| !subject.news.is_closed());
+        subjects.values().map(|subject| subject.packages.clone()).collect()
+    }
+
+    /// Passes on a builder's answer, if the round asked about that subject. Returns whether it is still open.
+    fn tell(&self, number: u64, builder: usize, round: Round, holds: &Holds) -> bool {
+        let subjects = self.subjects();
+        let Some(subject) = subjects.get(&number) else { return false };
+        if round.covers(&subject.packages) {
+            _ = subject.news.send(Sighting { builder, poll: round.poll, holds: holds.clone() });
+        }
+        true
     }
 
     fn subjects(&self) -> MutexGuard<'_, BTreeMap<u64, Subject>> {
@@ -185,15 +197,6 @@ impl Watch {
 
     fn micros(&self, moment: Instant) -> u64 {
         (moment - self.run.start).as_micros() as u64
-    }
-}
-
-/// For a builder on another machine: its port is closed, or it has not caught up after a restart.
-fn shows_death(error: &CallError) -> bool {
-    match error {
-        CallError::NotConnected(cause) => cause.contains("refused"),
-        CallError::Rpc(error) => error.code == RpcError::WARMING_UP,
-        _ => false,
     }
 }
 
