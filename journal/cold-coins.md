@@ -8,7 +8,7 @@ On a long chain nearly all could miss. At 0.5 ms each, that is an estimated 18 s
 
 ## The benchmarks
 
-Each of a herd's closes now spends two coins from [transactions of their own](../lab/load/src/hostile/funding.rs), and so does every fourth rescue of the hostile benchmark.
+Each of a herd's closes now spends two coins from [transactions of their own](../lab/load/src/channel/funding.rs), and so does every fourth rescue of the hostile benchmark.
 They confirm in a shuffled order under seven more blocks, so that no node has their pointers in memory. The kernel is told to forget each node's chain before the herd's block.
 
 **That is still warmer than life.** The chain is short, so neighbours share pages. A chain in which each coin has its own would take 120 MB for each of 44 nodes, and their reads would all share one disk.

@@ -9,8 +9,9 @@
 //! - `closing` sees the deadlines out after the traffic ends, and reads the costs and final pools.
 //!
 //! [`spread`] makes of the same parts a run on many hosts, [`hostile`] one under every attack, and [`rush`] one
-//! with herds or outages. Those two time their rescues with the `lookout`, and report their `stages`.
+//! with herds or outages. Those two make their rescues from a `channel`, time them with the `lookout`, and report their `stages`.
 
+mod channel;
 mod closing;
 pub mod hostile;
 mod lookout;

@@ -15,9 +15,10 @@ use serde::Deserialize;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 
-use super::class::{Class, Path};
+use super::class::Class;
 use super::{ATTACKS, Options};
 use crate::LoadError;
+use crate::channel::Path;
 
 /// The wallets' nodes that have parts of their own. They are the last in the list.
 pub(super) const LATECOMERS: usize = 4;

@@ -5,6 +5,8 @@ use std::time::Duration;
 use ferro_attack::pins::MOVE;
 use serde::{Deserialize, Serialize};
 
+use crate::channel::Path;
+
 /// What is done to a rescue, on top of the attacks on the builders, which all of them meet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -33,18 +35,6 @@ pub enum Class {
     SplitRelay,
     /// The relays' pools are full of junk that outbids it.
     SplitFlush,
-}
-
-/// How a rescue is sent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Path {
-    /// By `submitpackage` or `submitladder`, at a node with the usual settings.
-    Courier,
-    /// The same, at a node whose courier is off.
-    Gossip,
-    /// The parent and then the child, by `sendrawtransaction`. The parent pays its own way.
-    Raw,
 }
 
 impl Class {
@@ -107,17 +97,5 @@ impl Class {
     /// How long before its clock starts a rival may be in the pools, if it has one.
     pub(super) fn rival_lead(self) -> Option<Duration> {
         matches!(self, Self::Jammed | Self::Pinned | Self::Cycled | Self::Ladder).then_some(MOVE)
-    }
-}
-
-impl Path {
-    pub(super) const ALL: [Self; 3] = [Self::Courier, Self::Gossip, Self::Raw];
-
-    pub(super) fn label(self) -> &'static str {
-        match self {
-            Self::Courier => "courier",
-            Self::Gossip => "gossip alone",
-            Self::Raw => "sendrawtransaction",
-        }
     }
 }

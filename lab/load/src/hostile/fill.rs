@@ -17,7 +17,7 @@ use ferro_wire::peers::PeerMessage;
 use ferro_wire::{Contact, Message, Purpose};
 use futures_util::future::join_all;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Listing;
 use super::cast::Cast;
@@ -32,6 +32,8 @@ const FIRST_COIN: u32 = 3 << 29;
 const RELAYS_SHARE: Range<u64> = 1_500..2_500;
 const BUILDERS_SHARE: Range<u64> = 1_010..1_400;
 const OFFERS_AT_ONCE: usize = 64;
+/// Where the builders keep to their schedule, the funding is handed in as this many shares.
+const SHARES: u32 = 32;
 const FULL_PERCENT: f64 = 97.0;
 
 /// Returns how full the emptiest relay and the emptiest builder are, in percent. The two
@@ -67,6 +69,22 @@ pub(super) async fn fill(
     Ok([emptiest(relays).await, emptiest(builders).await])
 }
 
+/// Gives `txs` to the builders at an even pace for `span`, so that their next block has them.
+pub(super) async fn fund(listing: &Listing, txs: &[Tx], span: Duration) -> Result<(), LoadError> {
+    let (shared, start) = (listing.directory.network_file()?.network(), Instant::now());
+    let shares = txs.chunks(txs.len().div_ceil(SHARES as usize).max(1));
+    let mut builders = shared.published.iter().cycle();
+    for (nth, share) in (0..).zip(shares) {
+        sleep_until(start + span * nth / SHARES).await;
+        for builder in builders.by_ref().take(shared.published.len()) {
+            if hand_in(*builder, shared.id, share.iter().cloned()).await.is_ok() {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Later ones pay more, so that a pool that is full evicts and does not merely refuse.
 fn filler(number: u32, all: &Range<u32>, feerates: &Range<u64>) -> Tx {
     let rise = (feerates.end - feerates.start) * u64::from(number - all.start) / all.len() as u64;
@@ -75,7 +93,7 @@ fn filler(number: u32, all: &Range<u32>, feerates: &Range<u64>) -> Tx {
 }
 
 /// Offers each transaction to one builder, and again if that is too busy to judge it.
-pub(super) async fn hand_in(
+async fn hand_in(
     builder: Contact,
     network: u64,
     mut txs: impl Iterator<Item = Tx>,

@@ -31,9 +31,8 @@ use super::reorganization::{self, Reorganization};
 use super::report::{Gates, Phases, Report, Row};
 use super::rescues::{BEFORE_BLOCK, Wallets, funded_channels};
 use super::splits::{self, Splits};
-use super::{
-    ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, funding, is_flood,
-};
+use super::{ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, is_flood};
+use crate::channel::funding;
 use crate::lookout::Lookout;
 use crate::recorder::Recorder;
 use crate::rush::{self, Stage, herd};
@@ -258,7 +257,7 @@ impl Role<'_> {
         sleep_until(timetable.fill).await;
         let mut phases = Phases::begin();
         let patience = timetable.start.saturating_duration_since(Instant::now());
-        let funding = funding::hand_in(listing, &txs, patience * 3 / 4);
+        let funding = fill::fund(listing, &txs, patience * 3 / 4);
         let (pools_filled_percent, ()) =
             tokio::try_join!(fill::fill(listing, cast, patience), funding)?;
         phases.end("filling");

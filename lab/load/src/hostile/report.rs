@@ -8,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::attackers::AttackReport;
-use super::class::{Class, Path};
+use super::class::Class;
 use super::probe::Victim;
 use super::reorganization::Reorganization;
 use super::rescues::Outcome;
 use super::splits::Splits;
+use crate::channel::Path;
 use crate::stages::{NodeStages, Stages};
 
 /// Pools that were emptier than this at the start do not count as filled.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bitcoin::hex::DisplayHex;
 use ferro_attack::pins::MOVE;
 use ferro_attack::reorg::DoubleSpend;
 use ferro_chain::{Tx, Txid};
@@ -23,9 +22,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::attackers::Informer;
 use super::cast::Cast;
-use super::channel::{Channel, OUTBID_SAT, PIN_SAT};
-use super::class::{Class, Path};
+use super::class::Class;
 use crate::Run;
+use crate::channel::{Channel, OUTBID_SAT, PIN_SAT, Path, hex, hex_all};
 use crate::lookout::{Lookout, PATIENCE};
 use crate::sender::{ALREADY_IN_CHAIN, WALLET_PATIENCE};
 use crate::stages::Timeline;
@@ -44,7 +43,7 @@ const FUNDED_EVERY: u32 = 4;
 /// More than all classes together close in a second.
 const CHANNELS_PER_S: u32 = 64;
 
-/// The channels to [fund](super::funding) for rescues that go on for `span`.
+/// The channels to [fund](crate::channel::funding) for rescues that go on for `span`.
 pub(super) fn funded_channels(span: Duration) -> impl Iterator<Item = u32> {
     (0..CHANNELS_PER_S * span.as_secs() as u32).step_by(FUNDED_EVERY as usize)
 }
@@ -410,12 +409,4 @@ impl Rescue {
         let make = if self.is_funded { Channel::funded } else { Channel::new };
         make(self.number, self.path)
     }
-}
-
-fn hex(tx: &Tx) -> String {
-    tx.bytes().to_lower_hex_string()
-}
-
-pub(crate) fn hex_all(txs: &[Tx]) -> Vec<String> {
-    txs.iter().map(hex).collect()
 }

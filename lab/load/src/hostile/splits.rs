@@ -13,10 +13,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Bench;
 use super::attackers::Attackers;
-use super::channel::RESCUE_RATE;
-use super::class::{Class, Path};
+use super::class::Class;
 use super::rescues::{DEADLINE_BLOCKS, Rescue};
 use crate::LoadError;
+use crate::channel::Path;
+use crate::channel::RESCUE_RATE;
 use crate::monitor::PoolInfo;
 
 /// When the first and the last free junk is on its way, from the attacker's start.

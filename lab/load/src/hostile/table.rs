@@ -7,8 +7,9 @@ use ferro_attack::Kind;
 use ferro_measure::{Costs, Percentiles, Traffic};
 
 use super::attackers::AttackReport;
-use super::class::{Class, Path};
+use super::class::Class;
 use super::report::{Report, Row};
+use crate::channel::Path;
 use crate::stages::Stages;
 
 impl fmt::Display for Report {

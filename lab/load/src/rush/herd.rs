@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Stage;
 use super::report::Row;
 use crate::LoadError;
-use crate::hostile::{Channel, Path, funding, hex_all};
+use crate::channel::{Channel, Path, funding, hex_all};
 use crate::stages::Timeline;
 use crate::watcher::{BuilderView, Watched};
 

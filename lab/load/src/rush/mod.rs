@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 pub use self::report::Report;
 pub(crate) use self::report::{Row, Table};
-use crate::hostile::funding;
+use crate::channel::funding;
 use crate::lookout::Lookout;
 use crate::stages::NodeStages;
 use crate::{Begun, LoadError, Run, closing, sender};

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Stage;
 use super::report::Row;
 use crate::LoadError;
-use crate::hostile::{Channel, Path, hex_all};
+use crate::channel::{Channel, Path, hex_all};
 use crate::stages::Timeline;
 
 /// So many are due at a node that comes back, within [`RETURN_SPAN`].

@@ -3,7 +3,6 @@
 //! A genesis coin is found without a read. A real channel was funded long ago, so each node must ask its disk.
 
 use std::fs::{self, File};
-use std::time::Duration;
 
 use ferro_attack::reorg::await_tip;
 use ferro_chain::wallet::FAUCET_ADDRESS;
@@ -11,10 +10,8 @@ use ferro_chain::{BlockHash, Tx};
 use ferro_launcher::NodeEntry;
 use rustix::fs::{Advice, fadvise};
 use serde::de::IgnoredAny;
-use tokio::time::{Instant, sleep_until};
 
-use super::rescues::hex_all;
-use super::{Channel, Listing, fill};
+use super::{Channel, hex_all};
 use crate::LoadError;
 
 /// A node keeps pointers to its last six commits in memory.
@@ -22,8 +19,6 @@ const BLOCKS_ON_TOP: u32 = 7;
 const MAX_TXS_PER_BLOCK: u64 = 50_000;
 /// Leaves room for the coinbase too.
 const ROOM_PER_TX_VBYTES: u64 = 128;
-/// Where the builders keep to their schedule, the funding is handed in as this many shares.
-const SHARES: u32 = 32;
 
 /// The transactions that fund these channels, in an order that says nothing of when they close.
 pub(crate) fn of(channels: impl Iterator<Item = u32>) -> Vec<Tx> {
@@ -46,26 +41,6 @@ pub(crate) async fn confirm(
     for _ in 0..BLOCKS_ON_TOP {
         let tip: [BlockHash; 1] = builder.call("generatetoaddress", (1, FAUCET_ADDRESS)).await?;
         await_tip(&clients, tip[0]).await?;
-    }
-    Ok(())
-}
-
-/// Gives `txs` to the builders at an even pace for `span`, so that their next block has them.
-pub(super) async fn hand_in(
-    listing: &Listing,
-    txs: &[Tx],
-    span: Duration,
-) -> Result<(), LoadError> {
-    let (shared, start) = (listing.directory.network_file()?.network(), Instant::now());
-    let shares = txs.chunks(txs.len().div_ceil(SHARES as usize).max(1));
-    let mut builders = shared.published.iter().cycle();
-    for (nth, share) in (0..).zip(shares) {
-        sleep_until(start + span * nth / SHARES).await;
-        for builder in builders.by_ref().take(shared.published.len()) {
-            if fill::hand_in(*builder, shared.id, share.iter().cloned()).await.is_ok() {
-                break;
-            }
-        }
     }
     Ok(())
 }
