@@ -113,6 +113,14 @@ pub fn open_to_read(path: &Path) -> io::Result<File> {
     }
 }
 
+/// Has the kernel read no more of `file` than is asked for. Coins are looked up at random, and where the page cache is
+/// short, what it reads ahead of one pushes out the pages of others. Whoever reads on in order must ask for much at once.
+pub fn without_read_ahead(file: File) -> File {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+    file
+}
+
 /// Opens a file that must be there, to write.
 pub fn open_to_write(path: &Path) -> io::Result<File> {
     File::options().write(true).open(path)

@@ -43,8 +43,7 @@ impl Index {
         runs: Vec<Arc<Run>>,
     ) -> Self {
         let (recent, cache) = (self.recent.after(pointers), self.cache.after(words));
-        let ledger = Ledger { file: self.ledger.file.clone(), salts };
-        Self { secret: self.secret, ledger, runs, recent, cache }
+        Self { secret: self.secret, ledger: self.ledger.with_salts(salts), runs, recent, cache }
     }
 
     /// An output of the active chain, spent or not, and the flag that says which.

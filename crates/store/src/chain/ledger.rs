@@ -10,6 +10,7 @@
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use ferro_chain::{Coin, CoinGroup, Fields, Output, Tx, TxLocation, Txid};
@@ -32,8 +33,25 @@ const DAMAGE: &str = "the ledger fails its checksum";
 /// The file, and what proves its pages.
 #[derive(Clone)]
 pub struct Ledger {
+    /// For reading on in order, as the outputs of a block are.
     pub file: Arc<File>,
+    /// The same file, for looking up one page.
+    for_lookups: Arc<File>,
     pub salts: Salts,
+}
+
+impl Ledger {
+    /// Opens the ledger in `dir`, and creates it if there is none.
+    pub fn open(dir: &Path, salts: Salts) -> io::Result<Self> {
+        let open = || file::open_to_read(&dir.join(FILE));
+        let (file, for_lookups) = (open()?.into(), file::without_read_ahead(open()?).into());
+        Ok(Self { file, for_lookups, salts })
+    }
+
+    /// The same ledger once it has pages with more salts.
+    pub fn with_salts(&self, salts: Salts) -> Self {
+        Self { file: self.file.clone(), for_lookups: self.for_lookups.clone(), salts }
+    }
 }
 
 /// The flag that says genesis coin `vout` is spent.
@@ -114,7 +132,7 @@ pub fn find(
     (txid, vout): (&Txid, u32),
 ) -> Result<Option<Found>, Fault> {
     let mut checksummed = vec![0; extent.len()];
-    file::read_at(&ledger.file, &mut checksummed, extent.offset())?;
+    file::read_at(&ledger.for_lookups, &mut checksummed, extent.offset())?;
     let salt = ledger.salts.at(extent.offset());
     let mut page = match Page::open(&checksummed, extent, salt) {
         Err(_) if salt == Salt::NONE => {

@@ -22,7 +22,7 @@ const MEAN_PAGE_ENTRIES: u64 = 54;
 /// they are the smallest, so all filters together stay under 6 MiB however long the chain is.
 const MAX_FILTERED_ENTRIES: u64 = 2 << 20;
 /// How many pages a scan reads at once.
-const SCAN_PAGES: u64 = 64;
+const SCAN_PAGES: u64 = 256;
 
 /// A key and a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +70,7 @@ impl Run {
     }
 
     pub fn open(dir: &Path, shape: Shape) -> io::Result<Self> {
-        let file = File::open(dir.join(Self::name(shape.id)))?;
+        let file = file::without_read_ahead(File::open(dir.join(Self::name(shape.id)))?);
         Ok(Self { file, shape, filter: OnceLock::new() })
     }
 
@@ -90,6 +90,7 @@ impl Run {
             }
         });
         let written = file::create(&path)
+            .map(file::without_read_ahead)
             .map_err(Fault::from)
             .and_then(|file| Ok((write_pages(&file, shape, entries)?, file)));
         let (shape, file) = written.inspect_err(|_| _ = fs::remove_file(path))?;

@@ -82,7 +82,7 @@ impl Writer {
             None => (Secret::random(), 0, Flags(ledger::FIRST_FLAG), Vec::new()),
         };
 
-        let file = Arc::new(file::open_to_read(&dir.join(ledger::FILE))?);
+        let ledger = Ledger::open(dir, salts)?;
         let mut found = survey(dir)?;
         let mut is_whole =
             |name: &str, len| found.remove(name).is_some_and(|found_len| found_len >= len);
@@ -90,7 +90,7 @@ impl Writer {
         let lost = lost.map(|(hash, _)| *hash).collect();
         let has_runs =
             shapes.iter().all(|shape| is_whole(&Run::name(shape.id), shape.size_bytes()));
-        if !has_runs || file.metadata()?.len() < ledger_bytes {
+        if !has_runs || ledger.file.metadata()?.len() < ledger_bytes {
             return Err(Fault::Damaged("a file is missing or cut short"));
         }
         let runs = shapes.iter().map(|shape| Run::open(dir, *shape).map(Arc::new));
@@ -100,7 +100,7 @@ impl Writer {
             dir: dir.to_owned(),
             log,
             log_end,
-            index: Arc::new(Index::new(secret, Ledger { file, salts }, runs.clone())),
+            index: Arc::new(Index::new(secret, ledger, runs.clone())),
             ledger_bytes,
             next_flags,
             bodies,

@@ -331,6 +331,30 @@ fn outputs_of_any_size_and_number_are_read_back() {
     fixture.reopen().check();
 }
 
+/// Coins in the order of the ledger look to the kernel like the start of a scan.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_coin_that_is_not_in_the_page_cache_brings_in_no_other_pages() {
+    let read_bytes = || -> u64 {
+        let counters = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        let count = counters.lines().find_map(|line| line.strip_prefix("read_bytes: "));
+        count.map_or(0, |count| count.parse().unwrap())
+    };
+    let txs = Vec::from_iter((0..20_000).map(|coin| TxBuilder::new([Utxo::genesis(coin)]).build()));
+    let mut fixture = Fixture::new(17, 0);
+    let commit = fixture.history.commit_of(txs.clone());
+    fixture.commit(&commit).unwrap();
+    let look_up = |tx: &Tx| assert!(fixture.store.locate(&tx.txid()).unwrap().is_some());
+    // This leaves only the ledger to be read.
+    txs.iter().for_each(look_up);
+    let ledger = File::open(fixture.dir.path().join(ledger::FILE)).unwrap();
+    rustix::fs::fadvise(&ledger, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let before = read_bytes();
+    txs[..txs.len() / 5].iter().for_each(look_up);
+    let (read, needed) = (read_bytes() - before, ledger.metadata().unwrap().len() / 5);
+    assert!(read <= needed + (64 << 10), "{read} bytes for {needed}");
+}
+
 /// A crash drops a commit, and a rival block of the same shape takes its place. Then the disk gives
 /// back what the dropped one wrote, to the file whose name ends in `suffix`.
 fn a_dropped_commit_comes_back(suffix: &str) {
