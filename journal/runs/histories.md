@@ -141,6 +141,6 @@ The audits of the two stopped runs each asked for over 15,000 quotes, one at a t
 | 980031 | [A bug](../bugs/bump-of-a-conflicted-record-spares-its-remainder.md), now fixed |
 | 980029 | A false alarm that was not taught. A full relay allowed three transactions by its saving price, and did not pool them. Two were remainders, whose status has no refusal. The third was of a ladder whose top rung every builder held. |
 | 980034 | [A bug](../bugs/refusal-of-an-old-rung-raises-the-new-one.md), now fixed |
-| 980035 | A real breach, and probably [this bug](../bugs/members-pick-different-payers.md), which is open |
+| 980035 | A real breach, and probably [this bug](../bugs/members-pick-different-payers.md) |
 
 The checker still fails the records that had bugs. So the goal of 20 clean seeds is met for the narrow workload, and not for the wide one.

@@ -11,6 +11,7 @@ use ferro_group::Restraint;
 
 use super::catalog::{Entry, RecordSlot};
 use super::disk::format::Serial;
+use super::ladder::payments::Plea;
 use super::record::PackageId;
 use super::record::Record;
 use super::stamps::Timestamp;
@@ -24,7 +25,7 @@ const MAX_UNACKNOWLEDGED: usize = 1 << 14;
 #[derive(Debug, Default)]
 pub(super) struct LogRequests {
     /// The rung that each of these ladders should show.
-    pub(super) climbs: BTreeMap<Serial, u8>,
+    pub(super) climbs: BTreeMap<Serial, Plea>,
     /// The buried records. Every member keeps the list, since it may be the next leader.
     pub(super) buried: BTreeSet<Serial>,
     /// The records that this leader's uncommitted entries end or repeat. They are not reconciled meanwhile.

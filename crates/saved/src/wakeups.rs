@@ -161,7 +161,7 @@ pub(super) fn builders_counted(
         reconciler.ladders.doubts = doubts;
         reconciler.set_climb(slot, climb, None, cx.chain);
         // The reconciliation also puts it back among those that a higher price wakes.
-        if climb.is_asked_higher() {
+        if climb.is_asked_higher() || reconciler.ladders.doubts.plea(slot).is_some() {
             reconciler.make_due(slot);
         } else {
             reconciler.defer(slot, cx.clock.now);

@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use ferro_wire::courier::Priority;
 
+use super::choice::review;
 use super::climb::Climb;
+use super::payments::Plea;
+use super::prospects::Contender;
 use crate::catalog::Entry;
 use crate::chain_status::Outlook;
 use crate::context::Context;
@@ -64,6 +67,20 @@ impl Consent {
         let to_ask = (can_ask && wanted > highest).then_some(wanted as u8);
         Self { to_show: chosen.min(highest), to_ask }
     }
+}
+
+/// What a member would ask for, if it gave in to the builders' `plea`. That leaves its ladder as it is.
+pub(crate) fn ask_for_plea(
+    plea: &Plea,
+    (entry, ladder, mut climb): (&Entry, &Contender<'_>, Climb),
+    cx: &mut Context<'_>,
+) -> Option<Plea> {
+    cx.log.as_deref()?.leader()?;
+    climb.note_request(plea.rung, false);
+    let wish = (review(ladder, &mut climb, cx).rung, false);
+    let ladder = (entry, ladder.record, ladder.outlook);
+    let rung = Consent::of(ladder, &mut climb, wish, cx.log.as_deref()?, cx).to_ask?;
+    Some(Plea { rung, rivals: plea.rivals.clone() })
 }
 
 /// Where a parked ladder may start before any builder has refused it. A relay's pool may have a rival that the builders

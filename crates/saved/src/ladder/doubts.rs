@@ -14,8 +14,8 @@ use ferro_wire::Moment;
 
 use super::climb::Climb;
 use super::fellows::Fellows;
-use super::payments::{Payments, TO_TAKE_EFFECT};
-use super::requests::{Hearing, Patience};
+use super::payments::{Payments, Plea, TO_TAKE_EFFECT};
+use super::requests::{Heard, Hearing, Patience};
 use crate::catalog::RecordSlot;
 use crate::context::Context;
 use crate::record::Record;
@@ -40,6 +40,9 @@ struct Doubt {
     rung: usize,
     /// It is kept from one refusal of that rung to the next, so that new transactions cannot put the climb off.
     since: Moment,
+    /// Since when another ladder's climb could have taken effect. None can in a group that has no leader.
+    payable_since: Option<Moment>,
+    plea: Option<Plea>,
     /// The answers, and the number of builders, while they are to be heeded again at this tip.
     answers: Option<(Receipts, usize)>,
     tip_height: u32,
@@ -55,19 +58,25 @@ impl Doubts {
         cx: &Context<'_>,
     ) {
         let (now, rung) = (cx.clock.now, climb.shown());
-        let since = self.end(slot).filter(|old| old.rung == rung).map_or(now, |old| old.since);
+        let old = self.end(slot).filter(|old| old.rung == rung);
+        let since = old.as_ref().map_or(now, |old| old.since);
         let log = cx.log.as_ref().filter(|log| log.leader().is_some() || !climb.is_opening());
         let is_follower = log.is_some_and(|log| !log.is_leading());
+        let payable_since = (log.is_none_or(|log| log.leader().is_some()))
+            .then(|| old.and_then(|old| old.payable_since).unwrap_or(now));
+        let for_a_payment = payable_since.is_none_or(|since| now < since + TO_TAKE_EFFECT);
+        let has_room = self.conflicts < MAX_CONFLICTS;
         let patience = Patience {
             for_gossip: now < since + FOR_GOSSIP,
-            for_a_payment: now < since + TO_TAKE_EFFECT,
+            for_a_payment,
+            for_a_grant: for_a_payment && has_room && log.is_some_and(|log| log.is_upgraded()),
             for_the_leader: is_follower && now < since + FOR_THE_LEADER,
         };
         let hearing = Hearing { record, receipts, builder_count, fellows, patience };
-        if hearing.heed(climb, &mut self.payments, cx) {
-            let has_room = self.conflicts < MAX_CONFLICTS;
+        if let Heard::PutOff(plea) = hearing.heed(climb, &mut self.payments, cx) {
             let answers = has_room.then(|| (receipts.clone(), builder_count));
-            let doubt = Doubt { rung, since, answers, tip_height: cx.tip_height() };
+            let tip_height = cx.tip_height();
+            let doubt = Doubt { rung, since, payable_since, plea, answers, tip_height };
             self.conflicts += doubt.conflicts();
             self.by_slot.insert(slot, doubt);
         }
@@ -85,6 +94,11 @@ impl Doubts {
         let Some((receipts, count)) = doubt.and_then(|it| it.answers.clone()) else { return false };
         self.heed((slot, record, climb), (&receipts, count), fellows, cx);
         self.by_slot.contains_key(&slot)
+    }
+
+    /// What the answers that were last heeded would have a member ask of its leader.
+    pub fn plea(&self, slot: RecordSlot) -> Option<&Plea> {
+        self.by_slot.get(&slot)?.plea.as_ref()
     }
 
     pub fn forget(&mut self, slot: RecordSlot) {

@@ -17,7 +17,7 @@ mod doubts;
 pub(super) mod fellows;
 pub(super) mod goal;
 mod outcome;
-mod payments;
+pub(super) mod payments;
 pub(super) mod prospects;
 mod requests;
 mod rule;

@@ -1,12 +1,14 @@
 //! Reads the builders' refusals of a rung as requests for a higher one.
 
+use std::collections::BTreeSet;
+
 use ferro_delivery::Receipts;
 use ferro_pool::Refusal;
 
 use super::awaited::Awaited;
 use super::climb::Climb;
 use super::fellows::Fellows;
-use super::payments::Payments;
+use super::payments::{Payments, Plea};
 use super::prospects::{is_for_the_floor, rivals_in};
 use super::rule::pays_for_side_members;
 use crate::context::Context;
@@ -29,6 +31,15 @@ pub(super) struct Patience {
     /// Meanwhile a rival that another ladder is paying for counts as gone.
     pub for_a_payment: bool,
     pub for_the_leader: bool,
+    /// Meanwhile a climb over a rival is only pleaded for, and binds the ladder to nothing.
+    pub for_a_grant: bool,
+}
+
+/// What is left to do after a [`Hearing`].
+pub(super) enum Heard {
+    All,
+    /// Its patience may have put a climb off.
+    PutOff(Option<Plea>),
 }
 
 /// The rung that one builder would take.
@@ -40,8 +51,8 @@ struct Request<'a> {
 }
 
 impl Hearing<'_> {
-    /// Notes in `climb` what the answers call for. Returns whether its patience may have put a climb off.
-    pub fn heed(&self, climb: &mut Climb, payments: &mut Payments, cx: &Context<'_>) -> bool {
+    /// Notes in `climb` what the answers call for.
+    pub fn heed(&self, climb: &mut Climb, payments: &mut Payments, cx: &Context<'_>) -> Heard {
         let Self { record, receipts, patience, .. } = *self;
         let (rungs, shown, now) = (record.rungs(), climb.shown(), cx.clock.now);
         let fees_sat = Vec::from_iter(rungs.iter().map(|it| record.fee_sat(&it.child, cx.chain)));
@@ -76,14 +87,19 @@ impl Hearing<'_> {
         }
         climb.note_receipts(record, receipts, behind, cx);
         let asked = requests.iter().map(|request| request.rung).collect();
-        let Some(rung) = climb.called_for(asked, self.builder_count) else { return is_put_off };
-        if patience.for_the_leader && usize::from(rung) > climb.least() {
-            return true;
+        let heard = if is_put_off { Heard::PutOff(None) } else { Heard::All };
+        let Some(rung) = climb.called_for(asked, self.builder_count) else { return heard };
+        let met = requests.iter().filter(|request| request.rung <= rung);
+        let rivals = BTreeSet::from_iter(met.flat_map(|it| rivals_in(it.refusal, record)));
+        let is_higher = usize::from(rung) > climb.least();
+        if is_higher && patience.for_the_leader {
+            return Heard::PutOff(None);
+        } else if is_higher && patience.for_a_grant && !rivals.is_empty() {
+            return Heard::PutOff(Some(Plea { rung, rivals: Vec::from_iter(rivals) }));
         }
         climb.note_request(rung, requests.iter().any(|it| it.rung == rung && it.is_copy));
-        let met = requests.iter().filter(|request| request.rung <= rung);
-        payments.note(record, met.flat_map(|request| rivals_in(request.refusal, record)), now);
-        is_put_off
+        payments.note(record, rivals, now);
+        heard
     }
 
     /// The refusals for fee. None matters once the goal has confirmed, and no floor does if the goal pays its own way.

@@ -29,8 +29,9 @@ use super::disk::progress::Progress;
 use super::event::{EventKind, Events};
 use super::ladder::choice::review;
 use super::ladder::climb::Climb;
-use super::ladder::consent::{Consent, opening_rung};
+use super::ladder::consent::{Consent, ask_for_plea, opening_rung};
 use super::ladder::fellows::Fellows;
+use super::ladder::payments::Plea;
 use super::ladder::prospects::Contender;
 use super::ladder::{Alarm, Ladders};
 use super::log_requests::LogRequests;
@@ -553,7 +554,9 @@ impl Reconciler {
         let payments = Some(&self.ladders.doubts.payments);
         let ladder = Contender { record, outlook, siblings, fellows, payments, is_first_call };
         let mut choice = review(&ladder, &mut climb, cx);
-        self.ladders.doubts.payments.note(record, choice.replaced.drain(..), cx.clock.now);
+        let plea = self.ladders.doubts.plea(slot).filter(|_| is_doubting);
+        let plea = plea.and_then(|plea| ask_for_plea(plea, (entry, &ladder, climb), cx));
+        self.ladders.doubts.payments.note(record, choice.replaced.iter().copied(), cx.clock.now);
         choice.blockers.is_incomplete |= is_doubting;
         let is_pressing = self.ladders.urgency(slot) == Urgency::Pressing;
         if !is_pressing
@@ -574,7 +577,13 @@ impl Reconciler {
             climb.opening.take_if(|_| self.records.has_parked_bump(slot));
             let wish = (choice.rung, is_pressing);
             let consent = Consent::of((entry, record, outlook), &mut climb, wish, log, cx);
-            self.log_requests.climbs.extend(consent.to_ask.map(|rung| (entry.serial, rung)));
+            // What blocks or the deadline call for is due whoever pays for its rivals.
+            let is_optional = |rung| !is_pressing && usize::from(rung) > climb.least();
+            let rivals =
+                |rung| if is_optional(rung) { choice.replaced.clone() } else { Vec::new() };
+            let asked = consent.to_ask.map(|rung| Plea { rung, rivals: rivals(rung) });
+            let asked = asked.into_iter().chain(plea).reduce(Plea::or);
+            self.log_requests.climbs.extend(asked.map(|plea| (entry.serial, plea)));
             // A request may be lost and a leader may change, so it is reconciled again in any case.
             choice.blockers.is_incomplete |= choice.rung > consent.to_show;
             choice.rung = consent.to_show;

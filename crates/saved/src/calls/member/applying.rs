@@ -45,7 +45,7 @@ impl Calls {
             }
         }
         match own.map(|own| std::mem::replace(own, LogEntry::Share(Vec::new()))).or(decoded) {
-            None | Some(LogEntry::RollCall(_) | LogEntry::Present(_)) => {}
+            None | Some(LogEntry::RollCall(_) | LogEntry::Present(_) | LogEntry::Pleas(_)) => {}
             Some(LogEntry::Save { records, ends }) => {
                 let added =
                     save(index, records.into_iter().zip(copies), &ends, is_own, reconciler, cx);

@@ -10,12 +10,13 @@ use std::time::Duration;
 use ferro_wire::{Moment, NodeId};
 
 use super::entry::LogEntry;
-use super::log;
+use super::{BYTES_PER_NOTE, log};
 use crate::StorageError;
 use crate::calls::Calls;
 use crate::calls::relations::Handle;
 use crate::context::Context;
 use crate::disk::format::Serial;
+use crate::ladder::payments::Plea;
 use crate::reconciler::Reconciler;
 
 /// The longest that a climb waits for a member's answer, or for a call on one of its coins. A new leader drops the
@@ -103,6 +104,25 @@ impl Wishes {
 }
 
 impl Calls {
+    /// Takes each plea whose rivals no other ladder is paying for. The others are made again while they are needed.
+    pub(super) fn hear_pleas(
+        &mut self,
+        pleas: Vec<(Serial, Plea)>,
+        reconciler: &mut Reconciler,
+        now: Moment,
+    ) {
+        for (serial, Plea { rung, rivals }) in pleas {
+            let catalog = &reconciler.records.catalog;
+            if let Some(payer) = catalog.slot_of(serial).map(|slot| catalog[slot].id)
+                && may_climb((serial, rung), reconciler)
+                && !self.member.wishes.rungs.contains_key(&serial)
+                && reconciler.ladders.doubts.payments.grant(payer, &rivals, now)
+            {
+                self.member.wishes.add((serial, rung), now);
+            }
+        }
+    }
+
     /// Logs the climbs that have waited long enough, in the order of their serials. The others are asked for again.
     pub(super) fn propose_climbs(&mut self, reconciler: &Reconciler, cx: &mut Context<'_>) {
         let (records, line) = (&reconciler.records, &self.line);
@@ -114,6 +134,29 @@ impl Calls {
         let mut climbs = self.member.wishes.take_due(is_contested, cx.clock.now);
         climbs.retain(|climb| may_climb(*climb, reconciler));
         (!climbs.is_empty()).then(|| self.propose(LogEntry::Climb(climbs), cx));
+    }
+}
+
+/// Tells the leader of the rungs that this member wants logged. A ladder asks again for as long as it needs to.
+pub(super) fn ask_for_climbs(leader: NodeId, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+    let (mut climbs, mut pleas, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for (serial, plea) in std::mem::take(&mut reconciler.log_requests.climbs) {
+        if !may_climb((serial, plea.rung), reconciler) {
+            continue;
+        } else if plea.rivals.is_empty() || !log(cx).is_upgraded() {
+            climbs.push((serial, plea.rung));
+        } else if bytes < BYTES_PER_NOTE {
+            bytes += size_of_val(&*plea.rivals);
+            pleas.push((serial, plea));
+        } else {
+            reconciler.log_requests.climbs.insert(serial, plea);
+        }
+    }
+    if !climbs.is_empty() {
+        log(cx).send(leader, LogEntry::Climb(climbs).encode());
+    }
+    if !pleas.is_empty() {
+        log(cx).send(leader, LogEntry::Pleas(pleas).encode());
     }
 }
 

@@ -7,6 +7,7 @@ use ferro_chain::Tx;
 use ferro_wire::{Moment, Reader, WireError, Writer};
 
 use crate::disk::format::{Body, RecordState, Serial};
+use crate::ladder::payments::Plea;
 
 #[derive(Debug)]
 pub(super) enum LogEntry {
@@ -23,6 +24,8 @@ pub(super) enum LogEntry {
     RollCall(Moment),
     /// Only in a note: a member has handed those in.
     Present(Moment),
+    /// Only in a note: ladders should climb over these rivals, if no other is paying for them.
+    Pleas(Vec<(Serial, Plea)>),
 }
 
 impl LogEntry {
@@ -41,6 +44,9 @@ impl LogEntry {
             Self::Share(ancestors) => bytes.u8(4).list(ancestors, Writer::tx),
             Self::RollCall(at) => bytes.u8(5).u64(at.as_micros()),
             Self::Present(at) => bytes.u8(6).u64(at.as_micros()),
+            Self::Pleas(pleas) => bytes.u8(20).list(pleas, |bytes, (serial, plea)| {
+                write_serial(bytes, serial).u8(plea.rung).list(&plea.rivals, Writer::txid)
+            }),
         };
         bytes
     }
@@ -59,6 +65,10 @@ impl LogEntry {
             4 => Self::Share(reader.list(usize::MAX, Reader::tx)?),
             5 => Self::RollCall(Moment::from_micros(reader.u64()?)),
             6 => Self::Present(Moment::from_micros(reader.u64()?)),
+            20 => Self::Pleas(reader.list(usize::MAX, |reader| {
+                let (serial, rung) = (read_serial(reader)?, reader.u8()?);
+                Ok((serial, Plea { rung, rivals: reader.list(usize::MAX, Reader::txid)? }))
+            })?),
             _ => return Err(WireError::Invalid("kind of entry")),
         };
         reader.finish().map(|()| entry)

@@ -317,6 +317,7 @@ impl Calls {
                 let climbs = climbs.into_iter().filter(|climb| may_climb(*climb, reconciler));
                 climbs.for_each(|climb| self.member.wishes.add(climb, cx.clock.now));
             }
+            Ok(LogEntry::Pleas(pleas)) => self.hear_pleas(pleas, reconciler, cx.clock.now),
             Ok(LogEntry::Present(began_at)) => {
                 self.member.wishes.handle_answer((from, began_at), &log(cx).members());
             }

@@ -34,7 +34,7 @@ use crate::log::Log;
 use crate::reconciler::Reconciler;
 use crate::{CallId, Reply, StorageError};
 use armings::Armings;
-use climbing::{Wishes, may_climb};
+use climbing::{Wishes, ask_for_climbs};
 use entry::LogEntry;
 use firings::Disarmed;
 use leading::Proposal;
@@ -127,12 +127,7 @@ impl Calls {
     fn send_notes(&mut self, leader: NodeId, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         if log(cx).may_send() {
             self.member.wishes.call_roll(cx);
-            // A ladder asks again for as long as it needs to.
-            let mut climbs = Vec::from_iter(std::mem::take(&mut reconciler.log_requests.climbs));
-            climbs.retain(|climb| may_climb(*climb, reconciler));
-            if !climbs.is_empty() {
-                log(cx).send(leader, LogEntry::Climb(climbs).encode());
-            }
+            ask_for_climbs(leader, reconciler, cx);
         }
         if log(cx).may_send() {
             self.ask_for_adoption(reconciler, cx);

@@ -46,17 +46,26 @@ fn the_refusal_of_a_parked_rung_says_nothing_of_the_logged_one() {
 }
 
 #[test]
-#[should_panic(expected = "known bug members-pick-different-payers")]
 fn members_that_have_picked_different_payers_pay_for_one_rival_once() {
+    pay_for_one_rival_once(Duration::from_millis(1_100), &[[0].as_slice(), &[1]]);
+}
+
+#[test]
+fn ladders_that_have_long_had_no_leader_pay_for_one_rival_once() {
+    pay_for_one_rival_once(Duration::from_secs(20), &[[0, 1].as_slice(), &[1, 0]]);
+}
+
+/// Two members hear refusals of two ladders, each in its own order, and then go so long without a leader.
+fn pay_for_one_rival_once(leaderless: Duration, orders: &[&[usize]; 2]) {
     let parent = spend(&[coin(0)], 500).outputs(2).build();
     let ladders = [0, 1].map(|vout| rungs(spend(&[Utxo::of(&parent, vout)], 0), 1_000));
     let rival = spend(&[coin(0), coin(1)], 12_000).build();
-    let [mut leader, mut follower] = [0, 1].map(|first| {
+    let [mut leader, mut follower] = orders.map(|order| {
         let mut rig = member();
         ladders.iter().for_each(|rungs| park(&mut rig, &[&parent], rungs));
         ladders.iter().for_each(|rungs| rig.hear_now(rungs, None));
-        rig.hear_now(&ladders[first], outbid_by(&[&rival], Some(20_000)));
-        rig.run_for(Duration::from_millis(1_100));
+        order.iter().for_each(|at| rig.hear_now(&ladders[*at], outbid_by(&[&rival], Some(20_000))));
+        rig.run_for(leaderless);
         rig
     });
     leader.lead(true);
@@ -76,6 +85,5 @@ fn members_that_have_picked_different_payers_pay_for_one_rival_once() {
         !leader.status(rungs[0].txid()).unwrap().txids.contains(&rungs[0].txid())
     };
     let count = ladders.iter().filter(has_climbed).count();
-    assert_ne!(count, 0);
-    assert_eq!(count, 1, "known bug members-pick-different-payers");
+    assert_eq!(count, 1);
 }
