@@ -30,7 +30,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Open since the feed
 
-- `a_network_with_an_electrum_server_has_few_genesis_coins_unless_it_began_without` failed once beside the other tests: `gettxout` did not find genesis coin 127,999. The test's own faucet draws that coin once in 32,000 runs, so it may be a wrong answer. It then passed 60 of 60, and is not traced.
+- `a_network_with_an_electrum_server_has_few_genesis_coins_unless_it_began_without` failed once beside the other tests: `gettxout` did not find genesis coin 127,999. The test's own faucet draws that coin once in 16,000 runs, so it may be a wrong answer. It then passed 60 of 60, and is not traced. The test now reads what the faucet drew, so a second failure would be one.
 - In one hostile run on a starved host, a rescue by `sendrawtransaction` [never reached 95% of the builders](questions-and-revivals.md#with-the-feeds-attackers).
 - Three hostile runs of 15 had [late ordinary payments](questions-and-revivals.md#where-the-late-payments-come-from), during the reorganization.
 - [Three real builders that are all squeezed](full-builders.md) did not drain in one run of three.

@@ -71,6 +71,16 @@ No density left 15% idle, with real signatures for the exit or without. Of 1.75 
 | After the cut, 74 packages took up to 20 s more, 59 of them payments | 48 were payments that the larger side had confirmed, which their sources then forget. [The trace](#why-the-healed-cut-was-late) has the rest |
 | 45 relays ended a block behind, which counts as wrong | All were on the host of 52, whose tasks then waited for the disk 90% of the time |
 
+## Do the cures make a host of 52 fit?
+
+The cures for [that run's failures](#before-12000-can-pass) were each tried on one machine, which has no tunnel and cannot hold 40 builders beside a crowded host.
+So the first try is played again, whole: seven hosts of 52, and builders with the four cores that they have among 12,000. The exit has simulated signatures.
+It decides the size of the full run, and shows what to mend before it. Three things in the apparatus have changed.
+
+- **A post beside each builder polls for the director's rescues**, and sends only what changed. By their size the director's polls had been about a tenth of a narrowed link, and they waited in its queue.
+- **The fill has 45 s**, and the builders' share gets what the relays' leaves. Every fault keeps its time.
+- **The herd's last check names each builder that lacks a close.** It still wants all 40, and the operators still share their hosts.
+
 ## Three failures, traced
 
 This is the run of 312. **Shown** means that the hosts' records, the profiles or the metrics of six relays show it. **Read** means that it is only read from the code of 65ca5c73. No cure has been tried.

@@ -163,18 +163,28 @@ fn a_network_with_an_electrum_server_has_few_genesis_coins_unless_it_began_witho
     for electrum in [true, false] {
         let dir = TempDir::new().unwrap();
         let options = Options { nodes: 1, block_interval_s: 0, ..Options::default() };
+        let mut payment = None;
         for options in [electrum, !electrum].map(|electrum| Options { electrum, ..options.clone() })
         {
             let network = LocalNetwork::start(FERRO.as_ref(), dir.path(), &options).unwrap();
             let node = network.nodes()[0].client().unwrap();
-            let has = |coin: u32| {
-                let found = RUNTIME.block_on(node.call("gettxout", (*GENESIS_TXID, coin)));
-                !serde_json::Value::is_null(&found.unwrap())
+            let call = |method, params| -> serde_json::Value {
+                RUNTIME.block_on(node.call(method, params)).unwrap()
             };
-            assert_eq!([has(127_999), has(128_000)], [true, !electrum]);
+            let has = |coin: u32| !call("gettxout", json!([*GENESIS_TXID, coin])).is_null();
+            // The faucet draws its coins at random, and this is one of them.
+            let parent = payment.take().map(|txid: String| {
+                let parent = &call("getrawtransaction", json!([txid, 1]))["vin"][0]["txid"];
+                call("getrawtransaction", json!([parent, 1]))
+            });
+            let mut drawn = parent.iter().flat_map(|tx| tx["vin"].as_array().unwrap());
+            let is_drawn = drawn.any(|input| input["vout"] == 127_999);
+            assert_eq!([has(127_999), has(128_000)], [!is_drawn, !electrum], "{parent:?}");
             let mut faucet = Command::new(FERRO);
             faucet.args(["faucet", "bcrt1qw508d6qejxtdg4y5r3zarvary0c5xw7kygt080", "--dir"]);
-            assert!(faucet.arg(dir.path()).output().unwrap().status.success());
+            let paid = faucet.arg(dir.path()).output().unwrap();
+            assert!(paid.status.success());
+            payment = Some(String::from_utf8_lossy(&paid.stdout[..64]).into_owned());
         }
     }
 }
