@@ -27,6 +27,21 @@ While stamps are ahead of the clock they only count calls, and a stand-in would 
 
 An import with a stamp above 2⁶² is refused. Every later call would have to follow it, and at the very top they would all tie.
 
+## A backup that is ahead
+
+A new machine that has seen neither the ceiling nor the backup has only its clock, so [the backup ended its later calls](bugs/one-fast-stamp-outranks-another-stores-later-calls.md). These were weighed by reading, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Raise a stamp only above its kin again | A fast fact that the node has forgotten would outrank later calls once a backup brings it back. |
+| Take the time from the builders | A builder's wrong clock would then misorder two nodes whose own are right. |
+| Date the import lower | Its node keeps the high stamps, and wins the next merge. |
+| Distrust a stamp that is ahead of the clock | A restore after that time has come believes it. |
+| Stamps that tell their time, by an era or a known lead | Every merge would have to convert them, for good. |
+| Repeat the later calls above the backup | Copies with higher stamps take their places, so the node needs only imports. It is a listing and a loop in `ferro packages restore`, and runs only for such a backup. |
+
+The repeats go latest first, so a restore that is cut short leaves their order, and the next goes on from there. Each row goes by itself, so a million would take minutes.
+
 ## What it gives up
 
 Two stores that have not seen each other are ordered only by their clocks. Before, a group's calls followed any other store's, and a lone node's followed a stamp that was still ahead of its clock. Four tests held those rules. They now make the later call after the import, or beside the same key, and the two for groups check both orders of the stamps.

@@ -8,11 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-728 of 750 are fixed, and 13 are physical limits.
+729 of 750 are fixed, and 13 are physical limits.
 
 ## Open
 
-- If a node's clock was once fast, then until that time has come its backup can end calls that a new machine acknowledged before the restore. Restore before wallets reconnect, or copy `node.key.*` with the key. ([Details](one-fast-stamp-outranks-another-stores-later-calls.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -70,7 +69,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
 | [one-disk-counts-as-two](one-disk-counts-as-two.md) | 1 | lost data, wrong answer | fixed |
 | [one-failed-read-stops-a-member-in-silence](one-failed-read-stops-a-member-in-silence.md) | 1 | lost data, wrong answer, crash or hang | fixed |
-| [one-fast-stamp-outranks-another-stores-later-calls](one-fast-stamp-outranks-another-stores-later-calls.md) | 1 | lost data | **open** |
+| [one-fast-stamp-outranks-another-stores-later-calls](one-fast-stamp-outranks-another-stores-later-calls.md) | 1 | lost data | fixed |
 | [one-members-disk-revives-a-disarmed-record](one-members-disk-revives-a-disarmed-record.md) | 1 | lost data, crash or hang | fixed |
 | [overlapping-backups-destroy-the-backup](overlapping-backups-destroy-the-backup.md) | 1 | lost data | fixed |
 | [package-sent-again-ends-a-restored-arming](package-sent-again-ends-a-restored-arming.md) | 1 | lost data | fixed |

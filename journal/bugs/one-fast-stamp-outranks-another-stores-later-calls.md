@@ -1,15 +1,11 @@
 # one-fast-stamp-outranks-another-stores-later-calls
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** an independent attempt to break [the one stamp](../one-stamp.md)
-- **Cases:** `arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast`
-- **Tests:** `a_stand_in_s_calls_follow_those_since_its_backup_although_a_clock_was_once_fast`
-
-## Known issue
-
-If a node's clock was once fast, then until that time has come its backup can end calls that a new machine acknowledged before the restore. Restore before wallets reconnect, or copy `node.key.*` with the key.
+- **Cases:** `arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast`, `arming_at_a_new_group_outlasts_the_restore_of_a_backup_from_the_future`
+- **Tests:** `a_stand_in_s_calls_follow_those_since_its_backup_although_a_clock_was_once_fast`, `a_new_machine_s_calls_follow_a_backup_although_a_clock_was_once_fast`, `arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast`
 
 ## How it showed
 
@@ -27,6 +23,12 @@ Every stamp follows the highest, so for that hour all of the node's stamps are a
 
 The calls after an import whose stamp is ahead of the clock begin ten minutes above it, which is more than its node counts meanwhile. That needs some record or row in the backup to be ahead. `stand_ins_arming_outlasts_the_merge_although_a_clock_was_once_fast` shows it on real processes.
 
+## So is the new machine's
+
+A backup now says what its highest stamp was, and what its clock said. If the stamp was ahead, a restore to a store that has never met it first [repeats the calls](../../crates/saved/src/lead.rs) that were made there since, in their order and just above the backup. That holds for removals and bumps too, after the hour has passed, and for a backup that was taken while the clock was still fast. [The design](../one-stamp.md#a-backup-that-is-ahead) has the options.
+
 ## What is left
 
-A new machine that has seen neither the ceiling nor the backup has only its clock. To put its calls behind the backup would mean changing their stamps, as f7429a71 did.
+- The other way round, stamps still decide: a node whose stamps are ahead outranks the merged calls of a store that was never restored from it. The restore says so. No stamp tells when its call was made.
+- A package that was sent twice before such a restore keeps its first stamp, so it does not supersede the backup's. Both stay saved, as rivals.
+- A backup of f7429a71 gives no clock. Only those of its calls are ahead that were made under the fast one, and their kin.

@@ -31,11 +31,12 @@ pub use ferro_relay::heartbeats::{Freshness, HOLD};
 pub use ferro_saved::{
     AbandonError, Ancestor, Armed, ArmedPage, ArmedQuery, Arming, BadLadder, BatchId, BlockId,
     Builders, CallId, Ending, Event, EventKind, Export, FeeCap, Goal, Import, ImportOutcome,
-    Incomplete, LadderPosition, LadderSubmission, LadderVerdict, Listed, Listing, LoadError, Loss,
-    MemorySaved, PackageId, PackageState, PackageStatus, Query, RecordKind, Reply as SavedReply,
-    Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, SearchJob, SearchOutcome,
-    Snapshot, Spend, SpendCursor, SpendPage, SpendState, Spender, StorageError, StoreId,
-    Submission, Timestamp, WatchChange, WatchExport, WatchLimit, WatchStats, Write, WriteId,
+    Incomplete, LadderPosition, LadderSubmission, LadderVerdict, Lead, Listed, Listing, LoadError,
+    Loss, MemorySaved, PackageId, PackageState, PackageStatus, Query, RecordKind,
+    Reply as SavedReply, Routing, SALVAGE_MARK, SavedReader, SavedSettings, SavedStats, SearchJob,
+    SearchOutcome, Snapshot, Spend, SpendCursor, SpendPage, SpendState, Spender, StorageError,
+    StoreId, Submission, Timestamp, WatchChange, WatchExport, WatchLimit, WatchStats, Write,
+    WriteId,
 };
 pub use ferro_sync::readiness::{Progress, Stage, Unready};
 pub use group::GroupSettings;

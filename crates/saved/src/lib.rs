@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `stamps`, `seen`, `reached`, `record`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `stamps`, `seen`, `reached`, `record`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `shared` | The large undone ancestors, once for all records. |
@@ -50,6 +50,7 @@ mod held_events;
 mod held_queries;
 mod index;
 mod ladder;
+mod lead;
 mod limits;
 mod listing;
 mod loader;
@@ -128,6 +129,7 @@ pub use held_queries::StatusQuery;
 pub use ladder::base::HeardHeights;
 pub use ladder::goal::Goal;
 pub use ladder::vetting::BadLadder;
+pub use lead::Lead;
 pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
@@ -463,6 +465,13 @@ impl Saved {
     /// The records of this moment.
     pub fn snapshot(&self) -> Snapshot {
         Snapshot::of(&self.reconciler.records, self.watcher.snapshot())
+    }
+
+    /// The same, to [keep the repeats](Snapshot::keep_repeats) for a backup with this lead. New calls follow those.
+    pub fn snapshot_behind(&self, lead: Lead) -> Snapshot {
+        let snapshot = self.snapshot();
+        self.reconciler.records.store.stamps.follow(lead.top(snapshot.records_and_rows()));
+        snapshot
     }
 
     /// A number that every change of the records raises.

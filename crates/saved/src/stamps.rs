@@ -11,7 +11,7 @@ use std::cell::Cell;
 use ferro_wire::Clock;
 
 /// Clocks that are set right differ by less than this.
-const MAX_SKEW_US: u64 = 1_000_000;
+pub(crate) const MAX_SKEW_US: u64 = 1_000_000;
 /// While a store's stamps are ahead of its clock, they rise by one for each call, and by ten seconds for each start.
 /// This is more than they do between a backup and an outage.
 const ROOM_US: u64 = 600_000_000;

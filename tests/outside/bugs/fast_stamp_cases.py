@@ -1,7 +1,7 @@
 """A clock was once fast, and has long been right. Its stamps are still ahead when two stores meet."""
 from fork_cases import restart
 from harness import CASES, Net, Tx, case, coin, need, promise, run_cases
-from storage_cases import arm, channel, done, packages, pair, point, state
+from storage_cases import arm, channel, done, packages, pair, point, start_group, state
 
 CASES.clear()  # those of the imported files
 
@@ -46,6 +46,20 @@ def justice_after_a_new_machine(once_ahead_s: int) -> str | int | None:
 def arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast() -> None:
     need((got := justice_after_a_new_machine(0)) == "armed", f"control: {got}")
     promise((got := justice_after_a_new_machine(3_600)) == "armed", f"the acknowledged justice is {got}")
+
+
+@case
+def arming_at_a_new_group_outlasts_the_restore_of_a_backup_from_the_future() -> None:
+    with Net(relays=4) as (builder, relay, *members):
+        pair(builder, relay)
+        (_, justice), file = channel(1), builder.dir / "backup"
+        restart([relay], 3_600).abandonarmed(point(1))
+        done(packages(relay, "backup", file))
+        relay.stop()
+        start_group(builder, members)
+        arm(gateway := restart(members, 0), justice, 1)
+        done(packages(gateway, "restore", file, "--merge"))
+        promise((got := state(gateway, justice)) == "armed", f"the acknowledged justice is {got}")
 
 
 if __name__ == "__main__":

@@ -1,6 +1,8 @@
 //! Whose records a copy has, and the one comparison between two copies.
 
-use ferro_node::{Call, GroupStatus, Node, restored_run};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use ferro_node::{Call, GroupStatus, Lead, Node, Timestamp, restored_run};
 use ferro_wire::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -17,7 +19,7 @@ use crate::storage::{Identity, Reach};
 const FORMER_OFFSET: u64 = 1 << 9;
 
 /// Whose records a listing has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     /// The group's id, or that of a lone node's data directory.
     pub id: String,
@@ -31,6 +33,12 @@ pub struct Origin {
     /// Those of a group.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub members: Vec<NodeId>,
+    /// Its highest stamp, or 0 if an earlier release has made it.
+    #[serde(default)]
+    pub stamp: u64,
+    /// What its node's clock said, in microseconds.
+    #[serde(default)]
+    pub clock: u64,
 }
 
 impl Origin {
@@ -49,7 +57,17 @@ impl Origin {
                 (node.store_id().to_string(), position, store.runs.at(position))
             }
         };
-        Self { id, position, complete, runs, members }
+        let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (stamp, clock) = (node.highest_stamp().0, clock.as_micros() as u64);
+        Self { id, position, complete, runs, members, stamp, clock }
+    }
+
+    /// That of a backup whose stamps this store's calls have not followed, since neither has had the other's records.
+    pub fn lead_of(&self, backup: &Self) -> Option<Lead> {
+        let is_shared = |reach: Reach| is_named(&reach) && self.names(reach.run);
+        (self.clock > 0 && self.id != backup.id && !backup.reaches().any(is_shared))
+            .then_some(())?;
+        Lead::of(Timestamp(backup.stamp), Timestamp(backup.clock), Timestamp(self.clock))
     }
 
     /// Whether this is known to have every record of `other`, or else to have ended it.
@@ -147,7 +165,7 @@ mod tests {
 
     fn origin(id: &str, runs: &[(u64, u64)]) -> Origin {
         let runs = Vec::from_iter(runs.iter().map(|&(run, position)| Reach { run, position }));
-        Origin { id: id.to_owned(), position: 99, complete: true, runs, members: Vec::new() }
+        Origin { id: id.to_owned(), position: 99, complete: true, runs, ..Origin::default() }
     }
 
     fn group(id: &str, runs: &[(u64, u64)]) -> Origin {

@@ -5,8 +5,9 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::iter;
 use std::path::Path;
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ferro_daemon::config::text_reader;
 use ferro_daemon::rpc::Origin;
 use ferro_rpc::client::Client;
@@ -21,6 +22,8 @@ use super::{list, progress};
 
 /// Each member must have the restore on its disk, and say so, before its group is complete.
 const COMPLETION_POLLS: usize = 15;
+/// A leader answers a call within this time.
+const CALL_PATIENCE: Duration = Duration::from_secs(1);
 
 /// An entry, or the count at the end.
 #[derive(Default, Deserialize)]
@@ -76,6 +79,9 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
              since{caveat}"
         ));
     }
+    if let Some(backup) = head.store.as_ref().filter(|backup| store.lead_of(backup).is_some()) {
+        repeat_later_calls(client, backup).await.context("nothing was restored")?;
+    }
     let batch = Batch { skips_ended, ..Batch::default() };
     let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
@@ -90,6 +96,9 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
     if merges && !is_empty {
         summary += ". Some that were bumped or abandoned since the backup may be back";
     }
+    if !is_empty && head.store.as_ref().is_some_and(|backup| backup.lead_of(&store).is_some()) {
+        summary += ". This node's stamps are ahead of the time, so its calls count as later than the backup's";
+    }
     let is_complete = match &now.members[..] {
         _ if now.complete => true,
         [] => {
@@ -103,6 +112,31 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
         summary += ". The node may still lack records: once it has all, call its `markcomplete`";
     }
     Ok(summary)
+}
+
+/// Puts the calls that the node has taken since `backup` behind that, whose stamps are ahead of the time.
+async fn repeat_later_calls(client: &Client, backup: &Origin) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct Page {
+        packages: Vec<Line>,
+        next: Option<String>,
+        #[serde(default)]
+        unreadable: Vec<String>,
+    }
+    let mut options = json!({"snapshot": true, "store": true, "behind": backup});
+    // New calls follow the backup from the first listing on. The second has those that were under way.
+    list::<IgnoredAny>(client, options.clone()).await?;
+    sleep(CALL_PATIENCE).await;
+    loop {
+        let Page { packages, next, unreadable } = list(client, options).await?;
+        let records = Vec::from_iter(packages.iter().filter_map(|line| line.record.as_deref()));
+        let mut failures = Failures::default();
+        unreadable.iter().for_each(|error| failures.note(error));
+        import(client, &records, true, &mut failures).await?;
+        ensure!(failures.count == 0, "{failures}");
+        let Some(after) = next else { return Ok(()) };
+        options = json!({"snapshot": true, "after": after});
+    }
 }
 
 async fn becomes_complete(client: &Client, options: Value) -> anyhow::Result<bool> {

@@ -51,6 +51,11 @@ impl Node {
         self.saved.snapshot()
     }
 
+    /// The same, before a restore of a backup with this lead.
+    pub fn snapshot_saved_behind(&self, lead: crate::Lead) -> crate::Snapshot {
+        self.saved.snapshot_behind(lead)
+    }
+
     /// A number that every change of the saved records raises.
     pub fn saved_position(&self) -> u64 {
         self.saved.position()

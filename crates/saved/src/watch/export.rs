@@ -12,6 +12,7 @@ use super::row::{Finding, Item, Key, Removal, Row, Stamped};
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, decode, missing};
 use crate::disk::Store;
+use crate::lead::RepeatStamps;
 use crate::transfer::{sealed, unsealed};
 use crate::{StorageError, Timestamp};
 
@@ -29,6 +30,7 @@ pub(crate) struct WatchSnapshot {
     armed: SlotSet,
     /// Where each record begins, once it is sorted.
     starts: Vec<Slot>,
+    rows_per_record: usize,
 }
 
 /// Some watched outpoints with their spends, an armed record, or else some tombstones.
@@ -46,13 +48,33 @@ impl WatchSnapshot {
     pub(super) fn of(table: &Table) -> Self {
         let [tombstones, watches, armed] =
             [&table.tombstones, &table.watches, &table.armed].map(SlotSet::clone);
-        Self { tombstones, watches, armed, starts: Vec::new() }
+        Self { tombstones, watches, armed, starts: Vec::new(), rows_per_record: ROWS_PER_RECORD }
     }
 
     pub fn sort(&mut self) {
         let small = [&self.tombstones, &self.watches].into_iter();
-        let starts = small.flat_map(|set| set.members_from(Slot(0)).step_by(ROWS_PER_RECORD));
+        let starts = small.flat_map(|set| set.members_from(Slot(0)).step_by(self.rows_per_record));
         self.starts = starts.chain(self.armed.members_from(Slot(0))).collect();
+    }
+
+    /// The same, with a record for each row.
+    pub fn sort_singly(&mut self) {
+        self.rows_per_record = 1;
+        self.sort();
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.tombstones.len() + self.watches.len() + self.armed.len()
+    }
+
+    /// That of the first row in this place, and whether it was imported.
+    pub fn stamp(
+        &self,
+        place: usize,
+        get: impl Fn(u64) -> Result<Option<Vec<u8>>, StorageError>,
+    ) -> Result<(Timestamp, bool), StorageError> {
+        let row: Option<Row> = decode(get(Key::Row(self.starts[place]).number())?.as_deref())?;
+        row.map(|row| (row.stamp, row.is_copy)).ok_or_else(missing)
     }
 
     pub fn has_armed(&self) -> bool {
@@ -67,13 +89,14 @@ impl WatchSnapshot {
     pub fn read(
         &self,
         place: usize,
+        stamps: &RepeatStamps,
         get: impl Fn(u64) -> Result<Option<Vec<u8>>, StorageError>,
     ) -> Result<WatchExport, StorageError> {
         let (start, mut items, mut spender_bytes) = (self.starts[place], Vec::new(), 0);
         let (set, count) = match start {
             _ if self.armed.contains(start) => (&self.armed, 1),
-            _ if self.watches.contains(start) => (&self.watches, ROWS_PER_RECORD),
-            _ => (&self.tombstones, ROWS_PER_RECORD),
+            _ if self.watches.contains(start) => (&self.watches, self.rows_per_record),
+            _ => (&self.tombstones, self.rows_per_record),
         };
         for slot in set.members_from(start).take(count) {
             let row: Row = decode(get(Key::Row(slot).number())?.as_deref())?.ok_or_else(missing)?;
@@ -83,7 +106,7 @@ impl WatchSnapshot {
                 spender_bytes += spender.tx.as_ref().map_or(0, |tx| tx.bytes().len());
                 spender.tx.take_if(|_| spender_bytes > MAX_SPENDER_BYTES);
             }
-            items.push((row.into_stamped(), finding));
+            items.push((Stamped(row.item, Some(stamps.of(row.stamp))), finding));
         }
         let Stamped(first, stamp) = &items[0].0;
         let outpoints = if first.watched().is_some() { items.len() } else { 0 };

@@ -45,19 +45,19 @@ pub(super) const METHODS: &[Method] = &[
             "any of these:\n  \
              - `after`: the `next` of the page before\n  \
              - `limit`: 1,000 by default, and at most 10,000, or 100,000 with `brief`\n  \
-             - `brief`: leave out what must be read from the disk\n  \
+             - `brief`: read nothing from the disk\n  \
              - `state`, `txid`, `ids`: filters. Armed records need `state: \"armed\"` or a \
              snapshot\n  \
              - `superseded`: list superseded packages too\n  \
-             - `snapshot`: list one moment's records, as a backup does. Give it on every page, \
-             with no filter. It expires with error -8 after a restart, an idle minute or four \
-             later snapshots\n  \
+             - `snapshot`: list one moment's records. Repeat it on every page, unfiltered. A \
+             restart, an idle minute or four later snapshots end it (-8)\n  \
              - `store`: on a first page, identify the store. Without it, a member that has no \
-             leader gives -28",
+             leader gives -28\n  \
+             - `behind`: a backup's `store`. The snapshot lists what to import first",
         )],
         result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height, goal}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
-                 total, unreadable?, store?: {id, position, complete, runs?, members?}}`. `id` is the same on every \
+                 total, unreadable?, store?: {id, position, complete, runs?, members?, stamp, clock}}`. `id` is the same on every \
                  node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `watches` or \
                  `removals`. \
                  `state` is as in `getpackagestatus`, or `abandoned` or `superseded`. `feerate` is \
@@ -107,6 +107,9 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
     if options.snapshot {
         return page_of_snapshot(options, limit, origin);
     }
+    if options.behind.is_some() {
+        return Err(Code::InvalidParameter.because("`behind` needs `snapshot` and `store`"));
+    }
     if options.state.as_deref() == Some("armed") {
         return page_of_armed(args, options, limit);
     }
@@ -145,12 +148,12 @@ fn page_of_armed(args: &Args, options: Options, limit: usize) -> Result<Plan, Rp
 }
 
 fn page_of_snapshot(
-    options: Options,
+    mut options: Options,
     limit: usize,
     origin: impl FnOnce(&Node, &Identity) -> Result<Option<Origin>, RpcError> + Send + 'static,
 ) -> Result<Plan, RpcError> {
     let bad = |why: &str| Code::InvalidParameter.because(why);
-    let brief = options.brief;
+    let (brief, backup) = (options.brief, options.behind.take());
     let cursor = options.after.as_deref().map(Cursor::from_str).transpose();
     let cursor = cursor.map_err(|_| bad("`after` is not from a snapshot"))?;
     let filters = Options {
@@ -169,13 +172,24 @@ fn page_of_snapshot(
             Some(cursor) => (cursor, None),
             None => {
                 let store = backend.store.clone();
-                let take = move |node: &Node| Ok((origin(node, &store)?, node.snapshot_saved()));
-                let (origin, mut snapshot) = long_read(&backend, take).await?;
+                let take = move |node: &Node| {
+                    let origin = origin(node, &store)?;
+                    let lead = backup.map(|backup| origin.as_ref()?.lead_of(&backup));
+                    let lead = lead.map(|it| it.ok_or_else(|| bad("No call need follow that")));
+                    let lead = lead.transpose()?;
+                    let snapshot = lead.map(|lead| node.snapshot_saved_behind(lead));
+                    Ok((origin, lead, snapshot.unwrap_or_else(|| node.snapshot_saved())))
+                };
+                let (origin, lead, mut snapshot) = long_read(&backend, take).await?;
                 let sorted = on_worker(move || {
-                    snapshot.sort();
-                    snapshot
+                    match lead {
+                        Some(lead) => snapshot.keep_repeats(lead)?,
+                        None => snapshot.sort(),
+                    }
+                    Ok(snapshot)
                 });
-                (backend.snapshots.open(sorted.await), origin)
+                let sorted = sorted.await.map_err(|error| storage_failed(&error))?;
+                (backend.snapshots.open(sorted), origin)
             }
         };
         let snapshot = backend.snapshots.get(cursor);
@@ -248,6 +262,7 @@ struct Options {
     state: Option<String>,
     txid: Option<Txid>,
     ids: Option<Vec<String>>,
+    behind: Option<Origin>,
 }
 
 impl Options {

@@ -92,6 +92,10 @@ impl Rig {
     pub(super) fn backup(&self) -> Vec<Vec<u8>> {
         let mut snapshot = self.saved.snapshot();
         snapshot.sort();
+        Self::bytes_of(&snapshot)
+    }
+
+    fn bytes_of(snapshot: &crate::Snapshot) -> Vec<Vec<u8>> {
         let read = |place| match snapshot.read_watches(place) {
             Some(rows) => rows.unwrap().bytes,
             None => snapshot.read(place).unwrap().export().unwrap().unwrap().bytes,
