@@ -18,6 +18,7 @@ mod coin;
 mod fields;
 mod generations;
 pub mod hashing;
+mod lanes;
 mod memory_store;
 mod positions;
 pub mod prefetch;
@@ -46,7 +47,7 @@ pub use generations::Generations;
 pub use memory_store::{BlockLibrary, MemoryStore};
 pub use positions::PositionTable;
 pub use script::{FAUCET_KEY, Script, ScriptKind, dust_threshold_sat};
-pub use spend::{AcceptAllVerifier, SpendError, SpendFault, StandInVerifier, Verifier};
+pub use spend::{AcceptAllVerifier, Signers, SpendError, SpendFault, StandInVerifier, Verifier};
 pub use state::{
     Chain, ChainEvent, ChainJob, ChainOutcome, Checked, CheckedTxs, HeaderEntry, HeaderId,
     HeaderTree, History, InvalidateError, MIN_KEEP_BLOCKS, NextTip, Retention, TipChange, Trial,
@@ -56,5 +57,5 @@ pub use store::{
     Diagnosis, GROUP_OUTPUTS, HeaderRecord, Loss, PieceId, PieceStore, REMEMBERED_BLOCKS, SHELF_ID,
     Step, StoreError, StoredBody, StoredChain, StoredOutput, TxLocation, UndoneBlock, UndoneTxs,
 };
-pub use tx::{Input, Output, Tx, Witness};
+pub use tx::{Input, Output, Tx, TxDecoder, Witness};
 pub use view::{ChainView, DiskAllowance, MemoryView, Tip};

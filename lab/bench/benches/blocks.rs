@@ -12,16 +12,16 @@ use clap::Parser;
 use cpu_time::ThreadTime;
 use ferro_chain::{
     Block, BlockDraft, BuilderKey, Chain, ChainEvent, ChainParams, ChainStore, ChainView,
-    MemoryStore, Script, StandInVerifier, TipChange, Tx,
+    MemoryStore, Script, StandInVerifier, TipChange,
 };
 use ferro_pool::{Limits, Listing, Options, Pool, Sender, TemplateDraft};
 use ferro_relay::{Direction, LinkAction, Outbox, Peer};
 use ferro_store::DiskChainStore;
 use ferro_sync::blocks::{Blocks, Context};
 use ferro_wire::blocks::Preview;
-use ferro_wire::gossip::Package;
+use ferro_wire::gossip::GossipMessage;
 use ferro_wire::{LinkId, Message, Moment, NodeId, Purpose};
-use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Terrain, Workload};
+use ferro_workload::{FIRST_ATTACKER_COIN, Profile, Submission, Terrain, Workload};
 
 /// The allocator of a node, which decides where transactions lie.
 #[global_allocator]
@@ -31,6 +31,7 @@ const SECRET: [u8; 32] = [1; 32];
 const LINK: LinkId = LinkId(1);
 const INTERVAL: Duration = Duration::from_secs(60);
 const BATCH_EVERY: Duration = Duration::from_millis(500);
+const MESSAGE_PACKAGES: usize = 180;
 const GROUP_PACKAGES: usize = 24;
 
 #[derive(Parser)]
@@ -143,17 +144,25 @@ fn admit(
         workload.next_at().filter(|at| *at < end).and_then(|_| workload.next())
     });
     let batch = Vec::from_iter(due);
-    let encode = |txs: &[Tx]| Vec::from_iter(txs.iter().map(|tx| tx.bytes().to_vec()));
-    let encoded = Vec::from_iter(batch.iter().map(|submission| encode(&submission.txs)));
+    let encode = |submissions: &[Submission]| {
+        let packages = submissions.iter().map(|it| it.txs.iter().cloned().collect()).collect();
+        let mut bytes = Vec::new();
+        Message::from(GossipMessage::Deliver(packages)).encode_compact(&mut bytes);
+        bytes
+    };
+    let encoded = Vec::from_iter(batch.chunks(MESSAGE_PACKAGES).map(encode));
     let packages = stages.time("main loop: decode", || {
-        let decode = |bytes: &Vec<u8>| Tx::decode(bytes).expect("it is a transaction");
-        Vec::from_iter(encoded.iter().map(|txs| Package::from_iter(txs.iter().map(decode))))
+        let decode = |bytes: &Vec<u8>| match Message::decode(bytes) {
+            Ok(Message::Gossip(GossipMessage::Deliver(packages))) => packages,
+            _ => unreachable!("it was encoded so"),
+        };
+        Vec::from_iter(encoded.iter().flat_map(decode))
     });
     let options = Options { sender: Sender::Peer { quote_ops: 0 }, ..Options::default() };
     let mut verdicts = Vec::with_capacity(batch.len());
     stages.time("main loop: admit", || {
         for group in packages.chunks(GROUP_PACKAGES) {
-            group.iter().flat_map(|txs| txs.iter().take(2)).for_each(|tx| pool.prefetch_for(tx));
+            pool.expect(group.iter().flat_map(|txs| txs.iter().take(4)));
             verdicts.extend(group.iter().map(|txs| pool.submit(txs, chain, options).is_ok()));
             pool.drain_changes();
         }

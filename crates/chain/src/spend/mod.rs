@@ -3,6 +3,7 @@
 mod cost;
 mod input;
 mod shape;
+mod signers;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use bitcoin::secp256k1::{Secp256k1, VerifyOnly};
 use self::input::Spend;
 pub(crate) use self::input::simulated_proof;
 pub(crate) use self::shape::SIMULATED_SCHNORR_PREFIX;
+pub use self::signers::Signers;
 use crate::{Coin, Tx};
 
 /// The one interface that a real chain's script interpreter would replace.
@@ -31,6 +33,12 @@ pub trait Verifier: Send + Sync {
     /// It is a guess made without the coins, and decides only where the work is done.
     fn costly_signatures(&self, _tx: &Tx) -> usize {
         0
+    }
+
+    /// Checks what it can of many transactions at once, before their coins are known. [`verify`](Self::verify) would
+    /// accept whatever the answer allows, and would not call it costly.
+    fn signers(&self, _txs: &[&Tx]) -> Signers {
+        Signers::default()
     }
 }
 
@@ -110,6 +118,10 @@ impl Verifier for StandInVerifier {
 
     fn costly_signatures(&self, tx: &Tx) -> usize {
         tx.inputs().map(|input| cost::in_signatures(tx, input, self.extra_hashes)).sum()
+    }
+
+    fn signers(&self, txs: &[&Tx]) -> Signers {
+        if self.extra_hashes == 0 { Signers::of(txs) } else { Signers::default() }
     }
 }
 

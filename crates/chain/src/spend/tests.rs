@@ -1,5 +1,7 @@
 use bitcoin::hex::FromHex;
 use bitcoin::{Amount, Transaction};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::SpendFault::*;
 use super::*;
@@ -214,4 +216,45 @@ fn p2pkh_costs_more_in_a_large_transaction_and_has_a_limit() {
     assert_eq!(padded(0), (1, Some((0, BadSignature))));
     assert_eq!(padded(99_000), (7, Some((0, BadSignature))));
     assert_eq!(padded(100_000).1, Some((0, TooLargeForLegacy)));
+}
+
+#[test]
+fn signers_allow_all_plain_payments_and_nothing_that_is_invalid_or_costly() {
+    let (verifier, mut rng) = (StandInVerifier::default(), SmallRng::seed_from_u64(1));
+    let payment =
+        |inputs: u32, at: u32| TxBuilder::new((0..inputs).map(|it| Utxo::genesis(9 * at + it)));
+    let mut allowed = 0;
+    for round in 0..300 {
+        let mut cases = vec![(mixed().0.build(), mixed().1.to_vec(), false)];
+        for at in 0..round % 40 {
+            let builder = payment(rng.random_range(1..4), at);
+            let mut tx = if at == 7 { builder.ecdsa() } else { builder }.build().to_bitcoin();
+            let mut coins = vec![Coin::genesis(); tx.input.len()];
+            let (input, harm) = (rng.random_range(0..coins.len()), rng.random_range(0..12));
+            let (mut items, mut script) =
+                (tx.input[input].witness.to_vec(), Script::faucet().to_vec());
+            match harm {
+                0 => items[0][rng.random_range(0..33)] ^= 1,
+                1 => items[0].truncate(32),
+                2 => items[1][rng.random_range(0..33)] ^= 1,
+                3 => items.push(Vec::new()),
+                4 => script[rng.random_range(0..22)] ^= 1,
+                5 => script.push(0),
+                6 => tx.input[input].script_sig = vec![0x51].into(),
+                _ => {}
+            }
+            (tx.input[input].witness, coins[input].script) = (items.into(), Script::new(&script));
+            cases.push((Tx::try_from(&tx).unwrap(), coins, harm > 6 && at != 7));
+        }
+        let txs = Vec::from_iter(cases.iter().map(|(tx, ..)| tx));
+        let (signers, slow) = (verifier.signers(&txs), StandInVerifier::new(200).signers(&txs));
+        for (tx, coins, is_plain) in &cases {
+            assert_eq!(signers.allows(tx, coins), *is_plain, "round {round}");
+            assert!(!is_plain || verifier.verify(tx, coins).is_ok());
+            assert!(!signers.knows(tx) || verifier.costly_signatures(tx) == 0);
+            assert!(!slow.knows(tx));
+            allowed += usize::from(*is_plain);
+        }
+    }
+    assert!(allowed > 1_000);
 }

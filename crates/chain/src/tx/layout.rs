@@ -17,6 +17,7 @@ pub(super) const OUTPUTS_PER_MARK: u32 = 16;
 ///
 /// With it a transaction's header is 96 bytes, so the commonest payment, of one input and two outputs,
 /// just fits an allocation of 320. The next size that allocators offer is 384.
+#[derive(Debug)]
 pub(super) struct Layout {
     pub size: u32,
     pub output_count: u32,

@@ -1,5 +1,6 @@
 //! Transactions, kept as the bytes that they arrived in.
 
+mod decoder;
 mod layout;
 #[cfg(test)]
 mod tests;
@@ -10,6 +11,7 @@ use bitcoin::hashes::Hash;
 use bitcoin::{OutPoint, Txid, Wtxid};
 use triomphe::ThinArc;
 
+pub use decoder::TxDecoder;
 use layout::{Layout, OUTPUTS_PER_MARK};
 
 use crate::fields::{DecodeError, Fields};

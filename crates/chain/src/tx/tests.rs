@@ -5,6 +5,7 @@ use bitcoin::{Amount, Sequence, Transaction, TxIn, TxOut, absolute, transaction}
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use proptest::strategy::ValueTree;
 
 use super::*;
 
@@ -41,6 +42,39 @@ fn assert_same(ours: &Tx, theirs: &Transaction) {
     assert_eq!(ours.vsize() as usize, theirs.vsize());
     assert_eq!(ours.is_coinbase(), theirs.is_coinbase());
     assert!(ours.outputs().eq((0..).map_while(|vout| ours.output(vout))));
+}
+
+/// Long enough to be hashed in several parts, and with chains that cross from one to the next.
+#[test]
+fn a_decoder_gives_what_each_would_be_alone() {
+    let mut runner = proptest::test_runner::TestRunner::deterministic();
+    for links_in_ten in [0, 2, 6, 10] {
+        let list =
+            vec((transaction(), 0..10, 0..200), 400).new_tree(&mut runner).unwrap().current();
+        let (mut decoder, mut expected, mut found) = (TxDecoder::default(), Vec::new(), Vec::new());
+        assert!(!TxDecoder::default().spend_previous());
+        for (mut theirs, link, pause) in list {
+            if let Some(previous) = expected.last().filter(|_| link < links_in_ten) {
+                theirs.input[0].previous_output.txid = Transaction::compute_txid(previous);
+                let bytes = serialize(&theirs);
+                let (head, rest) = bytes.split_at(if bytes[4] == 0 { 7 } else { 5 });
+                decoder.bytes().extend(head);
+                assert!(decoder.spend_previous());
+                decoder.bytes().extend(&rest[32..]);
+                decoder.end_tx().unwrap();
+            } else {
+                let bytes = serialize(&theirs);
+                assert_eq!(decoder.add_prefix(&[&bytes[..], &[1]].concat()), Ok(bytes.len()));
+            }
+            expected.push(theirs);
+            found.extend((pause == 0).then(|| decoder.finish()).into_iter().flatten());
+        }
+        found.extend(decoder.finish());
+        assert_eq!(found.len(), expected.len());
+        found.iter().zip(&expected).for_each(|(ours, theirs)| assert_same(ours, theirs));
+        decoder.bytes().extend(found[0].bytes().iter().chain(&[0]));
+        assert_eq!(decoder.end_tx(), Err(DecodeError::TrailingBytes));
+    }
 }
 
 proptest! {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_chain::{Generations, SpendError, Tx, Verifier, Wtxid};
+use ferro_chain::{Generations, Signers, SpendError, Tx, Verifier, Wtxid};
 
 /// The answers in one of the cache's two generations. It bounds what a flood of forgeries can
 /// take to about 2 MiB. An answer that is pushed out is only worked out again.
@@ -17,11 +17,14 @@ pub(crate) struct SignatureCache {
     pub(super) verifier: Arc<dyn Verifier>,
     pub(super) hasher: KeyedHasher,
     pub(super) answers: Generations<Wtxid, Answer, GENERATION_ANSWERS>,
+    /// Of the transactions that were last [expected](crate::Pool::expect).
+    pub(super) signers: Signers,
 }
 
 impl SignatureCache {
     pub fn new(verifier: Arc<dyn Verifier>, seed: u64) -> Self {
-        Self { verifier, hasher: KeyedHasher::new(seed), answers: Generations::default() }
+        let (answers, signers) = Default::default();
+        Self { verifier, hasher: KeyedHasher::new(seed), answers, signers }
     }
 
     pub(super) fn get(&self, tx: &Tx) -> Option<Answer> {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid};
+use ferro_chain::{ChainView, Coin, OutPoint, SpendError, Tx, Txid, Verifier, Wtxid, prefetch};
 use ferro_linearize::TxSet;
 use smallvec::SmallVec;
 
@@ -92,9 +92,22 @@ impl fmt::Debug for Verified {
 }
 
 impl Pool {
+    /// Prepares to judge a few dozen transactions, by doing together what takes longer for each alone. No verdict changes.
+    pub fn expect<'a>(&mut self, txs: impl Iterator<Item = &'a Tx>) {
+        let txs = Vec::from_iter(txs);
+        txs.iter().for_each(|tx| prefetch::head(tx));
+        txs.iter().for_each(|tx| prefetch::bytes(tx));
+        txs.iter().for_each(|tx| self.prefetch_for(tx));
+        // A caller that has stopped short asks again for the rest.
+        if !txs.first().is_some_and(|tx| self.signatures.signers.knows(tx)) {
+            self.signatures.signers = self.signatures.verifier.signers(&txs);
+        }
+    }
+
     /// How many signatures in `txs` are too costly for the pool's own thread.
     pub fn costly_signatures(&self, txs: &[Tx]) -> usize {
-        txs.iter().map(|tx| self.signatures.verifier.costly_signatures(tx)).sum()
+        let unknown = txs.iter().filter(|tx| !self.signatures.signers.knows(tx));
+        unknown.map(|tx| self.signatures.verifier.costly_signatures(tx)).sum()
     }
 
     /// All that a verdict on any of `txs` could need verified, unless that is nothing. They need not
@@ -189,12 +202,13 @@ impl Pool {
 
     /// Whether the witnesses of `tx` are valid, unless that needs a [`SignatureCheck`] first.
     pub(super) fn witness_answer(&self, tx: &Tx, spent: &[Coin]) -> Option<Answer> {
-        if self.signatures.verifier.costly_signatures(tx) > 0 {
+        let is_signed = self.signatures.signers.allows(tx, spent);
+        if !is_signed && self.signatures.verifier.costly_signatures(tx) > 0 {
             return self.known_answer(tx);
         }
         let hashing_ops = u64::from(tx.size()) / BYTES_PER_HASH_OP;
         self.meter(CHEAP_WITNESS_OPS * spent.len() as u64 + hashing_ops);
-        Some(self.signatures.verifier.verify(tx, spent))
+        Some(if is_signed { Ok(()) } else { self.signatures.verifier.verify(tx, spent) })
     }
 
     /// Refuses a package unless its new members, and the first `swaps` of its lighter twins, are

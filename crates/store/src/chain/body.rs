@@ -14,7 +14,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::Path;
 
-use ferro_chain::{Block, BlockHash, Fields, Outline, Tx, prefetch};
+use ferro_chain::{Block, BlockHash, Fields, Outline, Tx, TxDecoder, prefetch};
 use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -158,7 +158,7 @@ impl Body {
         }
         let groups = indexes.start / GROUP_TXS..indexes.end.div_ceil(GROUP_TXS);
         let offsets = self.offsets(groups.start + 1..groups.end + 1)?;
-        let (mut txs, mut bytes) = (Vec::with_capacity(indexes.len()), Vec::new());
+        let (mut txs, mut bytes) = (TxDecoder::default(), Vec::new());
         for (group, bounds) in groups.zip(offsets.windows(2)) {
             let part = self.read_part(group + 1, bounds, &mut bytes)?;
             let members = group * GROUP_TXS..indexes.end.min((group + 1) * GROUP_TXS);
@@ -168,7 +168,7 @@ impl Body {
                 decode_group((part, self), ledger, members, indexes.start, &mut txs)?;
             }
         }
-        Ok(txs)
+        Ok(txs.finish())
     }
 
     /// Where each of `parts` begins, and where the last ends.
@@ -232,7 +232,7 @@ fn decode_group(
     ledger: &File,
     members: Range<u32>,
     start: u32,
-    txs: &mut Vec<Tx>,
+    txs: &mut TxDecoder,
 ) -> Result<(), Fault> {
     let pages = (0..part.count()?).map(|_| part.u64().map(Extent));
     let pages = pages.collect::<Result<Vec<_>, _>>()?;
@@ -244,23 +244,22 @@ fn decode_group(
             lens[(index - members.start) as usize] += bytes.len();
         }
     })?;
-    let (mut outputs, mut joined) = (Fields(&outputs), Vec::new());
+    let mut outputs = Fields(&outputs);
     for (index, len) in members.zip(lens) {
         let (before, outputs, after) = (part.sized()?, outputs.bytes(len)?, part.sized()?);
         let has_ids =
             body.format >= Format::WithoutSalt && before.len() + after.len() >= LONG_TX_BYTES;
         let ids = if has_ids { Some([part.array()?, part.array()?]) } else { None };
-        if index >= start {
-            joined.clear();
-            let bytes = if after.is_empty() {
-                before
-            } else {
-                [before, outputs, after].iter().for_each(|piece| joined.extend_from_slice(piece));
-                &joined
-            };
-            let tx = ids.map_or_else(|| Tx::decode(bytes), |ids| Tx::decode_with_ids(bytes, ids));
-            txs.push(tx.map_err(|_| UNDECODABLE)?);
-        }
+        let pieces = [before, if after.is_empty() { &[] } else { outputs }, after];
+        let added = match ids {
+            _ if index < start => Ok(()),
+            Some(ids) => Tx::decode_with_ids(&pieces.concat(), ids).map(|tx| txs.add_decoded(tx)),
+            None => {
+                pieces.iter().for_each(|piece| txs.bytes().extend_from_slice(piece));
+                txs.end_tx()
+            }
+        };
+        added.map_err(|_| UNDECODABLE)?;
     }
     Ok(())
 }
@@ -270,12 +269,12 @@ fn decode_plain(
     mut part: Fields,
     members: Range<u32>,
     start: u32,
-    txs: &mut Vec<Tx>,
+    txs: &mut TxDecoder,
 ) -> Result<(), Fault> {
     for index in members {
         let bytes = part.bytes(Tx::prefix_len(part.0).map_err(|_| UNDECODABLE)?)?;
         if index >= start {
-            txs.push(Tx::decode(bytes).map_err(|_| UNDECODABLE)?);
+            txs.add_prefix(bytes).map_err(|_| UNDECODABLE)?;
         }
     }
     Ok(())

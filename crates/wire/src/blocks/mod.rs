@@ -126,9 +126,7 @@ impl BlockMessage {
             7 => Self::Response(BlockResponse::ShortIds(
                 reader.list(IDS_PER_BATCH as usize, |reader| reader.array().map(ShortId))?,
             )),
-            8 => Self::Response(BlockResponse::Transactions(
-                reader.list(MAX_REQUESTED_TXS, Reader::tx)?,
-            )),
+            8 => Self::Response(BlockResponse::Transactions(reader.txs(MAX_REQUESTED_TXS)?)),
             9 => Self::Response(BlockResponse::Unavailable),
             10 => Self::Request(BlockRequest::SignedIds {
                 block: hash(reader)?,

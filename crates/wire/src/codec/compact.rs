@@ -5,7 +5,7 @@
 //! and signatures are copied as they are, and the receiver gets back exactly the original bytes.
 //! `docs/wire.md` has the layout.
 
-use ferro_chain::{Input, Output, Tx, Txid};
+use ferro_chain::{Input, Output, Tx, TxDecoder, Txid};
 use smallvec::SmallVec;
 
 use super::{ByteCounter, Reader, WireError, Writer};
@@ -33,11 +33,11 @@ pub(crate) struct Compactor<'a, W> {
     previous: Option<Txid>,
 }
 
-/// Turns the compact transactions of one message back into Bitcoin's encoding.
+/// Reads the transactions of one message. Compact ones are first turned back into Bitcoin's encoding.
 #[derive(Debug, Default)]
-pub(super) struct Expander {
-    bytes: Vec<u8>,
-    previous: Option<Txid>,
+pub(crate) struct Expander {
+    is_compact: bool,
+    pub(super) decoder: TxDecoder,
     /// Held to [`MAX_MESSAGE_BYTES`], so that a compact message is never more work than a plain one.
     total_bytes: usize,
 }
@@ -118,7 +118,20 @@ impl<'a, W: Writer> Compactor<'a, W> {
 }
 
 impl Expander {
-    pub(super) fn tx(&mut self, reader: &mut Reader<'_>) -> Result<Tx, WireError> {
+    pub(super) fn of_compact() -> Self {
+        Self { is_compact: true, ..Self::default() }
+    }
+
+    /// Adds one transaction to the decoder.
+    pub(crate) fn read(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
+        if self.is_compact {
+            return self.expand(reader);
+        }
+        let len = self.decoder.add_prefix(reader.rest());
+        reader.bytes(len.or(Err(WireError::Invalid("transaction")))?).map(drop)
+    }
+
+    fn expand(&mut self, reader: &mut Reader<'_>) -> Result<(), WireError> {
         let head = reader.u8()?;
         let mut number = |shift: u8| match head >> shift & 3 {
             0 => read_u32(reader),
@@ -126,13 +139,11 @@ impl Expander {
         };
         let (version, inputs, outputs) = (number(0)?, number(2)?, number(4)?);
         let has_witness = head & HAS_WITNESS != 0;
-        self.bytes.clear();
-        self.bytes.reserve(1 << 10);
-        self.bytes.u32(version).bytes(if has_witness { &[0, 1] } else { &[] });
+        self.decoder.bytes().u32(version).bytes(if has_witness { &[0, 1] } else { &[] });
 
         // Witnesses travel with their inputs, and belong after the outputs.
         let mut witnesses = SmallVec::<[_; 8]>::new();
-        write_count(&mut self.bytes, inputs);
+        write_count(self.decoder.bytes(), inputs);
         for _ in 0..inputs {
             let has_key = self.input(reader)?;
             if has_witness {
@@ -141,35 +152,38 @@ impl Expander {
             }
             self.check_size()?;
         }
-        write_count(&mut self.bytes, outputs);
+        write_count(self.decoder.bytes(), outputs);
         for _ in 0..outputs {
             self.output(reader)?;
             self.check_size()?;
         }
         for (witness, has_key) in witnesses {
-            read_witness(&mut Reader::new(witness), has_key, &mut self.bytes)?;
+            read_witness(&mut Reader::new(witness), has_key, self.decoder.bytes())?;
         }
-        self.bytes.u32(if head & HAS_LOCK_TIME == 0 { 0 } else { reader.u32()? });
+        self.decoder.bytes().u32(if head & HAS_LOCK_TIME == 0 { 0 } else { reader.u32()? });
         self.check_size()?;
 
-        let tx = Tx::decode(&self.bytes).or(Err(WireError::Invalid("transaction")))?;
-        self.total_bytes += self.bytes.len();
-        self.previous = Some(tx.txid());
-        Ok(tx)
+        self.total_bytes += self.decoder.unended_len();
+        self.decoder.end_tx().or(Err(WireError::Invalid("transaction")))
     }
 
     /// Says whether its witness is a signature and a key.
     fn input(&mut self, reader: &mut Reader<'_>) -> Result<bool, WireError> {
         let head = reader.u8()?;
-        let txid = match head & SPENDS_PREVIOUS {
-            0 => reader.txid()?,
-            _ => self.previous.ok_or(WireError::Invalid("reference to an earlier transaction"))?,
-        };
+        if head & SPENDS_PREVIOUS == 0 {
+            self.decoder.bytes().txid(&reader.txid()?);
+        } else if !self.decoder.spend_previous() {
+            return Err(WireError::Invalid("reference to an earlier transaction"));
+        }
         let vout = u32::from(head >> VOUT_SHIFT);
-        self.bytes.txid(&txid).u32(if vout == LONG_VOUT { read_u32(reader)? } else { vout });
+        self.decoder.bytes().u32(if vout == LONG_VOUT { read_u32(reader)? } else { vout });
         let script_len = if head & HAS_SCRIPT_SIG == 0 { 0 } else { read_u32(reader)? };
-        write_count(&mut self.bytes, script_len).bytes(reader.bytes(script_len as usize)?);
-        self.bytes.u32(if head & 3 == 3 { read_u32(reader)? } else { !u32::from(head & 3) });
+        write_count(self.decoder.bytes(), script_len).bytes(reader.bytes(script_len as usize)?);
+        self.decoder.bytes().u32(if head & 3 == 3 {
+            read_u32(reader)?
+        } else {
+            !u32::from(head & 3)
+        });
         Ok(head & SIGNATURE_AND_KEY != 0)
     }
 
@@ -178,12 +192,14 @@ impl Expander {
         let (start, len) =
             TEMPLATES.get(kind).copied().unwrap_or_else(|| (&[], kind - TEMPLATES.len()));
         let rest = reader.bytes(len)?;
-        write_count(self.bytes.u64(value_sat), (start.len() + len) as u32).bytes(start).bytes(rest);
+        write_count(self.decoder.bytes().u64(value_sat), (start.len() + len) as u32)
+            .bytes(start)
+            .bytes(rest);
         Ok(())
     }
 
     fn check_size(&self) -> Result<(), WireError> {
-        let fits = self.total_bytes + self.bytes.len() <= MAX_MESSAGE_BYTES;
+        let fits = self.total_bytes + self.decoder.unended_len() <= MAX_MESSAGE_BYTES;
         fits.then_some(()).ok_or(WireError::Invalid("size of the transactions"))
     }
 }

@@ -48,7 +48,7 @@ impl<'a> Reader<'a> {
     }
 
     pub(super) fn expect_compact(&mut self) {
-        self.expander = Some(Box::default());
+        self.expander = Some(Box::new(Expander::of_compact()));
     }
 
     /// What has not been read.
@@ -114,16 +114,32 @@ impl<'a> Reader<'a> {
 
     /// A transaction, which needs no length. It is in Bitcoin's encoding, unless the message is compact.
     pub fn tx(&mut self) -> Result<Tx, WireError> {
-        if let Some(expander) = &mut self.expander {
-            let mut reader = Reader::new(self.rest.0);
-            let tx = expander.tx(&mut reader)?;
-            self.rest = reader.rest;
-            return Ok(tx);
+        if self.expander.is_some() {
+            return Ok(self.together(|reader, txs| txs.read(reader))?.1.remove(0));
         }
         let (tx, len) =
             Tx::decode_prefix(self.rest()).or(Err(WireError::Invalid("transaction")))?;
         self.bytes(len)?;
         Ok(tx)
+    }
+
+    /// A list of at most `max` transactions.
+    pub fn txs(&mut self, max: usize) -> Result<Vec<Tx>, WireError> {
+        Ok(self.together(|reader, txs| reader.list(max, |reader| txs.read(reader)))?.1)
+    }
+
+    /// What `read` returns, and the transactions that it has [read](Expander::read), whose ids are hashed together.
+    pub(crate) fn together<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self, &mut Expander) -> Result<T, WireError>,
+    ) -> Result<(T, Vec<Tx>), WireError> {
+        let mut expander = self.expander.take();
+        let mut plain = Expander::default();
+        let used = expander.as_deref_mut().unwrap_or(&mut plain);
+        used.decoder.reserve(self.rest().len() * 5 / 4);
+        let outcome = read(self, used).map(|value| (value, used.decoder.finish()));
+        self.expander = expander;
+        outcome
     }
 
     /// A txid, in wire order.

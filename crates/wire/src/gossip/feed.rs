@@ -3,7 +3,7 @@
 use ferro_chain::{BuilderKey, ChainParams};
 
 use super::{
-    MAX_ITEMS, MAX_PAGE_OFFERS, Magnitude, Offer, Package, read_offer, read_package, write_offer,
+    MAX_PAGE_OFFERS, Magnitude, Offer, Package, read_offer, read_packages, write_offer,
     write_package,
 };
 use crate::{Reader, WireError, Writer};
@@ -104,7 +104,7 @@ impl FeedMessage {
             18 => Self::Follow(reader.flag()?),
             19 => Self::Dismiss,
             20 => Self::Batch {
-                packages: reader.list(MAX_ITEMS, read_package)?,
+                packages: read_packages(reader)?,
                 stamp: reader.flag()?.then(|| Stamp::read(reader).map(Box::new)).transpose()?,
             },
             21 => Self::Audit(reader.list(MAX_PAGE_OFFERS.into(), read_offer)?),

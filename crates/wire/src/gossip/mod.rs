@@ -166,8 +166,8 @@ impl GossipMessage {
                 scope: if reader.flag()? { Scope::Cluster } else { Scope::Ancestors },
                 have: reader.list(MAX_HAVE, Reader::u64)?,
             },
-            5 => Self::Deliver(reader.list(MAX_ITEMS, read_package)?),
-            6 => Self::Push(reader.list(MAX_ITEMS, read_package)?),
+            5 => Self::Deliver(read_packages(reader)?),
+            6 => Self::Push(read_packages(reader)?),
             7 => Self::SyncPool {
                 start: one_of(reader, [PageStart::Next, PageStart::Top, PageStart::Peek])?,
                 limit: reader.u16()?,
@@ -253,12 +253,17 @@ fn write_offer<'w, W: Writer>(writer: &'w mut W, offer: &Offer) -> &'w mut W {
     write_id(writer, &offer.id).u8(offer.feerate.0).u8(offer.size.0)
 }
 
-fn read_package(reader: &mut Reader<'_>) -> Result<Package, WireError> {
-    let count = reader.u8()?;
-    if usize::from(count) > MAX_PACKAGE_TXS {
-        return Err(WireError::TooMany { count: count.into(), max: MAX_PACKAGE_TXS });
-    }
-    (0..count).map(|_| reader.tx()).collect()
+fn read_packages(reader: &mut Reader<'_>) -> Result<Vec<Package>, WireError> {
+    let (counts, txs) = reader.together(|reader, txs| {
+        reader.list(MAX_ITEMS, |reader| match usize::from(reader.u8()?) {
+            count @ ..=MAX_PACKAGE_TXS => {
+                (0..count).try_for_each(|_| txs.read(reader)).and(Ok(count))
+            }
+            count => Err(WireError::TooMany { count: count as u64, max: MAX_PACKAGE_TXS }),
+        })
+    })?;
+    let mut txs = txs.into_iter();
+    Ok(counts.into_iter().map(|count| txs.by_ref().take(count).collect()).collect())
 }
 
 fn write_package<'w, W: Writer>(writer: &'w mut W, package: &Package) -> &'w mut W {

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ferro_chain::{Coin, SpendError, StandInVerifier, Tx, Verifier};
+use ferro_chain::{Coin, Signers, SpendError, StandInVerifier, Tx, Verifier};
 use ferro_pool::{Accepted, Options};
 use rand::Rng;
 
@@ -26,6 +26,10 @@ impl Verifier for SometimesCostly {
 
     fn costly_signatures(&self, _: &Tx) -> usize {
         self.is_costly.load(Relaxed).into()
+    }
+
+    fn signers(&self, txs: &[&Tx]) -> Signers {
+        self.verifier.signers(txs)
     }
 }
 

@@ -39,7 +39,10 @@ impl Run {
             self.reach("judged before the chunks were optimal");
             self.audit();
         }
+        // With repeats there are enough to be hashed together. The dry run has checked each by itself.
+        self.pool.expect(package.iter().cycle().take(4 * package.len()));
         let answer = self.submit(&package);
+        self.pool.expect(std::iter::empty());
         assert_eq!(dry_run, answer, "the dry run");
         if let Err(refusal) = &answer {
             self.check_going_price(&package, refusal);

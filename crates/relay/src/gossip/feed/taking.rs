@@ -51,7 +51,7 @@ impl Gossip {
             let fresh = &mut self.feed.backlog.fresh;
             if taken % GROUP.0 == 0 {
                 let coming = fresh.packages().take(GROUP.0);
-                coming.flat_map(|txs| txs.iter().take(2)).for_each(|tx| cx.pool.prefetch_for(tx));
+                cx.pool.expect(coming.flat_map(|txs| txs.iter().take(4)));
             }
             let Some(arrival) = fresh.pop(link) else { break };
             bytes += bytes_of(&arrival.package);
