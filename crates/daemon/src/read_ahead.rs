@@ -97,7 +97,8 @@ impl ReadAhead {
         let mut add = |txs: &[Tx]| self.coins.extend(outside_coins(txs));
         match message {
             Message::Courier(CourierMessage::Offer(_, txs)) => add(txs),
-            Message::Courier(CourierMessage::Batch(offers)) => {
+            Message::Courier(CourierMessage::Batch(offers) | CourierMessage::Herd(offers))
+            | Message::Carry(CarryMessage::Herd(offers)) => {
                 offers.iter().for_each(|(_, txs)| add(txs));
             }
             Message::Gossip(

@@ -20,6 +20,8 @@ const KEY_BYTES: usize = 33;
 
 /// An offer of more bytes is *large*. A usual rescue is not.
 pub(super) const LARGE_BYTES: u64 = 4 << 10;
+/// A batch is judged only when all of it has come, so it is about as long as one of the transport's records.
+pub(super) const BATCH_BYTES: u64 = 16 << 10;
 /// It leaves a message room for the longest path.
 pub(super) const MAX_REQUEST_BYTES: u64 = MAX_MESSAGE_BYTES as u64 - 256;
 

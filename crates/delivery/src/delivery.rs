@@ -7,9 +7,10 @@ use ferro_pool::Change;
 use ferro_relay::heartbeats::ReceivedBeat;
 use ferro_relay::intake::{Origin, Verdict};
 use ferro_relay::peers::Membership;
-use ferro_relay::{Direction, Outbox, Peer};
+use ferro_relay::{CloseReason, Direction, Outbox, Peer};
 use ferro_wire::carry::{CarryMessage, Path, Request, Statement};
 use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, builder_bit};
+use ferro_wire::peers::Features;
 use ferro_wire::{LinkId, Message, Moment, Purpose};
 use rand::Rng;
 
@@ -151,6 +152,13 @@ impl Delivery {
         }
     }
 
+    /// A peer has named these in its greeting.
+    pub fn handle_features(&mut self, peer: &Peer, features: Features) {
+        let bit = builder_bit(&self.sender.builders.ids, peer.id);
+        let passing = &mut self.sender.courier.passing;
+        *passing = *passing & !bit | if features.contains(Features::HERDS) { bit } else { 0 };
+    }
+
     /// A link is gone, or a dial has failed.
     pub fn handle_peer_down(&mut self, &Peer { link, id, .. }: &Peer, now: Moment) {
         self.sender.handle_peer_down(link, now);
@@ -179,7 +187,7 @@ impl Delivery {
     /// Takes a message to or from a carrier.
     pub fn handle_carry_message(
         &mut self,
-        link: LinkId,
+        &Peer { link, is_builder, .. }: &Peer,
         message: CarryMessage,
         cx: &mut Context<'_>,
     ) {
@@ -191,7 +199,14 @@ impl Delivery {
             }
             (CarryMessage::Reply(path, statement), _) => self.pass_back(link, path, statement, cx),
             // A pool that is behind the chain would refuse good packages and hold spent ones.
-            (CarryMessage::Request(_), _) if !cx.is_ready => {}
+            (CarryMessage::Request(_) | CarryMessage::Herd(_), _) if !cx.is_ready => {}
+            (CarryMessage::Herd(offers), _) if is_builder && self.endpoint.exchange.is_some() => {
+                self.endpoint.herds.handle_passed(link, &offers, cx);
+            }
+            (CarryMessage::Herd(_), _) => {
+                cx.outbox
+                    .close(link, CloseReason::Misbehaved("a herd that is not between builders"));
+            }
             (CarryMessage::Request(request), Some(carrier)) => {
                 let request = carrier.admit(link, *request, cx);
                 self.carry(link, request, cx);
@@ -267,6 +282,8 @@ impl Delivery {
         self.sender.handle_timeout(cx);
         self.pass_on_own(cx);
         self.endpoint.handle_timeout(cx.outbox, cx.now);
+        let fellows = self.sender.neighbours.builders(self.sender.courier.passing);
+        self.endpoint.herds.send(fellows.map(|(_, link)| link), cx.outbox, cx.now);
     }
 
     /// When [`send_patient`](Self::send_patient) is next wanted.

@@ -101,7 +101,7 @@ pub(crate) struct Attempt {
     pub resent: BuilderSet,
     /// Whether any has, so that more than a question is owed.
     pub is_lacked: bool,
-    /// Those that have not been offered it, since it is in a herd.
+    /// Those that have been neither offered it nor asked, since it is in a herd.
     pub postponed: BuilderSet,
     /// How many more answers make most of them.
     pub answers_left: u32,
@@ -136,6 +136,11 @@ impl Parcel {
     /// Whether it is urgent, and has yet to be delivered for the first time.
     pub fn is_rescue(&self) -> bool {
         self.is_urgent && self.is_new
+    }
+
+    /// Whether most builders are left to get it from the few that are offered it.
+    pub fn is_shared_out(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| attempt.postponed != 0)
     }
 
     /// The builders that owe an answer.

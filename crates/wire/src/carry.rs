@@ -11,7 +11,8 @@ use ferro_pool::Refusal;
 use smallvec::SmallVec;
 
 use crate::courier::{
-    BuilderSet, ParcelId, Question, read_parcel, read_refusal, start_of, write_refusal,
+    BuilderSet, Offers, ParcelId, Question, read_offers, read_parcel, read_refusal, start_of,
+    write_offers, write_refusal,
 };
 use crate::heartbeat::Nonce;
 use crate::{Reader, WireError, Writer};
@@ -38,6 +39,9 @@ pub enum CarryMessage {
     Request(Box<Request>),
     /// On its way back, along what is left of the request's path.
     Reply(Path, Arc<Statement>),
+    /// From one builder to another: packages of a [herd](crate::courier::CourierMessage::Herd) that its pool has taken.
+    /// They get no answer.
+    Herd(Offers),
 }
 
 /// What a node wants of some builders.
@@ -267,6 +271,7 @@ impl CarryMessage {
         Ok(match reader.u8()? {
             0 => Self::Request(Box::new(Request::read(reader)?)),
             1 => Self::Reply(read_path(reader)?, Arc::new(Statement::read(reader)?)),
+            2 => Self::Herd(read_offers(reader)?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -278,6 +283,7 @@ impl CarryMessage {
                 .write_unsigned(write_path(writer.u8(1), path))
                 .list(&statement.siblings, |writer, sibling| writer.bytes(&sibling.0))
                 .bytes(&statement.signature),
+            Self::Herd(offers) => write_offers(writer.u8(2), offers),
         };
     }
 }

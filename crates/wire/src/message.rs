@@ -110,7 +110,9 @@ impl Message {
             Self::Carry(CarryMessage::Reply(_, statement)) => statement.is_urgent,
             _ => matches!(
                 self,
-                Self::Courier(CourierMessage::Offer(..) | CourierMessage::Batch(_))
+                Self::Courier(
+                    CourierMessage::Offer(..) | CourierMessage::Batch(_) | CourierMessage::Herd(_)
+                ) | Self::Carry(CarryMessage::Herd(_))
                     | Self::Gossip(GossipMessage::Push(_))
             ),
         }

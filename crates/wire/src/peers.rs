@@ -51,6 +51,10 @@ impl Features {
     pub const NONE: Self = Self(0);
     /// [The feed](crate::gossip::feed).
     pub const FEED: Self = Self(1);
+    /// Builders [pass herds on](crate::courier::CourierMessage::Herd).
+    pub const HERDS: Self = Self(2);
+    /// All that this program has.
+    pub const ALL: Self = Self(Self::FEED.0 | Self::HERDS.0);
 
     /// Whether all of `other` are among these.
     pub fn contains(self, other: Self) -> bool {

@@ -164,6 +164,7 @@ impl Traitor {
     fn carries(&mut self, message: &mut CarryMessage) -> bool {
         let request = match message {
             CarryMessage::Request(request) => request,
+            CarryMessage::Herd(_) => return false,
             CarryMessage::Reply(_, statement) => {
                 return self.liar.is_some() || statement.is_all_well();
             }

@@ -24,6 +24,8 @@ pub enum Trouble {
     Censors,
     /// One node of 100 Mbit/s closes 15,000 channels, and a quarter of the builders pass nothing on
     Herd,
+    /// That herd comes with a full block, and six builders of 40 have far slower processors
+    StarvedHerd,
     /// The network is split in two for a minute
     Partition,
 }
@@ -36,7 +38,7 @@ impl Trouble {
             Self::AllSlow => [CALM_S, CALM_S + 10, CALM_S + 20],
             Self::Reorg => [CALM_S, CALM_S + 10, CALM_S + 10],
             Self::Cut | Self::Censors => [0, 15, 15],
-            Self::Herd => [PERIOD_S, 2 * PERIOD_S, 2 * PERIOD_S],
+            Self::Herd | Self::StarvedHerd => [PERIOD_S, 2 * PERIOD_S, 2 * PERIOD_S],
             Self::Partition => [PERIOD_S, PERIOD_S + 60, PERIOD_S + 70],
         }
     }

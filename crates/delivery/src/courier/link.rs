@@ -1,17 +1,15 @@
 //! One of a route's two links, and the requests on it that have no answer yet.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use ferro_chain::Tx;
 use ferro_relay::{CloseReason, Outbox};
 use ferro_wire::Moment;
-use ferro_wire::courier::{CourierMessage, MAX_BATCH_TXS, ParcelId, Question};
+use ferro_wire::courier::{CourierMessage, MAX_BATCH_TXS, Offers, ParcelId, Question};
 
 use super::dialer::Dialer;
 use crate::Contents;
-use crate::contents::{LARGE_BYTES, check_cost_bytes};
+use crate::contents::{BATCH_BYTES, LARGE_BYTES, check_cost_bytes};
 use crate::refusals::Prospect;
 
 /// A link that has been silent about a new parcel for this long, which is well over any round trip, may
@@ -28,8 +26,6 @@ const QUEUED: Duration = Duration::from_millis(700);
 /// First offers go in batches once this many are unanswered. A flooded builder reads a stranger's short messages
 /// soonest, and those then earn the link its credit.
 const UNBATCHED: usize = 4;
-/// A batch is judged only when all of it has come, so it is about as long as one of the transport's records.
-const BATCH_BYTES: u64 = 16 << 10;
 
 #[derive(Debug)]
 pub(super) struct Link {
@@ -65,7 +61,8 @@ pub(super) struct Link {
 
 #[derive(Debug, Default)]
 struct Batch {
-    offers: Vec<(ParcelId, Arc<[Tx]>)>,
+    offers: Offers,
+    is_to_pass_on: bool,
     txs: usize,
     bytes: u64,
 }
@@ -134,7 +131,7 @@ impl Link {
     pub fn offer(
         &mut self,
         (id, contents): (ParcelId, &Contents),
-        prospect: Option<Prospect>,
+        (prospect, is_to_pass_on): (Option<Prospect>, bool),
         outbox: &mut Outbox,
         now: Moment,
     ) {
@@ -149,9 +146,13 @@ impl Link {
         };
         self.begin(request);
         self.offers.insert(id, request);
-        if self.batch.txs + txs.len() > MAX_BATCH_TXS || self.batch.bytes + bytes > BATCH_BYTES {
+        if self.batch.txs + txs.len() > MAX_BATCH_TXS
+            || self.batch.bytes + bytes > BATCH_BYTES
+            || self.batch.is_to_pass_on != is_to_pass_on
+        {
             self.send_batch(outbox);
         }
+        self.batch.is_to_pass_on = is_to_pass_on;
         self.batch.txs += txs.len();
         self.batch.bytes += bytes;
         self.batch.offers.push((id, txs));
@@ -161,9 +162,10 @@ impl Link {
     }
 
     pub fn send_batch(&mut self, outbox: &mut Outbox) {
-        let Batch { offers, .. } = std::mem::take(&mut self.batch);
+        let Batch { offers, is_to_pass_on, .. } = std::mem::take(&mut self.batch);
         match &offers[..] {
             [] => {}
+            _ if is_to_pass_on => self.send(CourierMessage::Herd(offers), outbox),
             [(id, txs)] => self.send(CourierMessage::Offer(*id, txs.clone()), outbox),
             _ => self.send(CourierMessage::Batch(offers), outbox),
         }

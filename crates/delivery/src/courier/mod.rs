@@ -3,8 +3,10 @@
 mod dialer;
 mod gathering;
 mod link;
+mod pace;
 mod repeats;
 mod route;
+mod stripe;
 mod uplink;
 mod window;
 
@@ -22,7 +24,9 @@ use smallvec::SmallVec;
 
 use self::dialer::{Dialer, Need};
 use self::gathering::{Gathering, NewPackage};
+use self::pace::Pace;
 use self::route::Route;
+use self::stripe::Stripe;
 use self::uplink::Uplink;
 use crate::Settings;
 use crate::builders::FEW;
@@ -31,8 +35,6 @@ use crate::refusals::Prospect;
 
 /// The links that are kept for good.
 const STANDING: usize = 3;
-/// The builders that a herd is offered to.
-const HERD_ENTRIES: usize = 4;
 /// A link with a large offer may be silent for this many times the [`Uplink::hold`].
 const GRACE_HOLDS: u32 = 3;
 
@@ -45,6 +47,8 @@ pub struct Courier {
     in_use: BuilderSet,
     /// Those whose heartbeats come late. A new link would be no quicker.
     pub(crate) busy: BuilderSet,
+    /// Those that say that their networks have lately been full.
+    pub(crate) congested: BuilderSet,
     /// Whether builders have thousands of couriers. A lane is then dialled only once the main link is in a rescue's way.
     pub(crate) is_crowded: bool,
     /// One for each builder, from the first time that links are needed.
@@ -57,8 +61,12 @@ pub struct Courier {
     uplink: Uplink,
     /// The route whose turn it is there.
     next_route: usize,
-    /// Where the builders that take herds begin.
-    first_entry: usize,
+    /// The builders that have said in their greetings that they pass herds on.
+    pub(crate) passing: BuilderSet,
+    /// Those that a herd's closes now enter by, and those that are asked whether they have been passed on.
+    stripes: [Stripe; 2],
+    /// That of all batches together.
+    pace: Pace,
     warm_for: Duration,
     /// Present while links are kept without any parcel.
     warm_until: Option<Moment>,
@@ -104,11 +112,14 @@ impl Courier {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             standing: index::sample(&mut rng, builders.len(), standing).into_vec(),
-            first_entry: usize::from(seed as u16) % builders.len().max(1),
+            passing: 0,
+            stripes: Default::default(),
+            pace: Pace::default(),
             reach: builders.iter().map(|(_, bit)| bit).sum(),
             builders,
             in_use: 0,
             busy: 0,
+            congested: 0,
             is_crowded: false,
             routes: Vec::new(),
             test_at: Moment::NEVER,
@@ -233,20 +244,35 @@ impl Courier {
         let is_in_herd = follows_herd && !is_lone || self.gathering.is_crowded(is_lone, now);
         let all = builders & self.reach;
         let is_shared_out = is_in_herd && !is_lone && all.count_ones() > FEW;
-        let left = if is_shared_out { all & !self.entries(all, now) } else { 0 };
+        let left = if is_shared_out { all & !self.in_stripe(0, all, now) } else { 0 };
         self.gathering.add(NewPackage { id, builders: builders & !left, is_lone }, is_in_herd, now);
         self.next_timeout = self.next_timeout.min(self.gathering.poll_timeout());
         is_in_herd.then_some(left)
     }
 
-    /// Those of `builders` that a herd is offered to. The slow and the unlinked come last.
-    fn entries(&self, builders: BuilderSet, now: Moment) -> BuilderSet {
-        let fit = self.answering(now) & !self.busy;
-        let (before, after) = self.builders.split_at(self.first_entry);
-        let in_turn = |some: BuilderSet| {
-            after.iter().chain(before).map(|(_, bit)| *bit).filter(move |bit| bit & some != 0)
-        };
-        in_turn(builders & fit).chain(in_turn(builders & !fit)).take(HERD_ENTRIES).sum()
+    /// Asks a few of `builders` whether a close of a herd has been passed on to them, and returns which.
+    pub(crate) fn ask_a_few(
+        &mut self,
+        id: ParcelId,
+        builders: BuilderSet,
+        now: Moment,
+    ) -> BuilderSet {
+        let few = self.in_stripe(1, builders, now);
+        self.ask(id, few);
+        few
+    }
+
+    /// The few of `builders` whose turn it is. The slow and the unlinked come last.
+    fn in_stripe(&mut self, kind: usize, builders: BuilderSet, now: Moment) -> BuilderSet {
+        self.stripes[kind].extend(builders).unwrap_or_else(|| {
+            let fit = self.answering(now) & !(self.busy | self.congested) & self.passing;
+            self.stripes[kind].begin(builders, fit, &mut self.rng)
+        })
+    }
+
+    /// Whether builders are briskly taking batches, and none that left after `then`. Our own way out is then in the way.
+    pub(crate) fn is_taking_what_left_by(&self, then: Moment, now: Moment) -> bool {
+        self.pace.is_brisk(now) && self.routes.iter().all(|route| route.last_taken_left_at <= then)
     }
 
     /// Those of `builders` that are briskly taking first offers, and have yet to come to this one.
@@ -378,6 +404,7 @@ impl Courier {
             CourierMessage::Receipt(..) => {}
             CourierMessage::Held(mut ids) => {
                 ids.retain(|id| route.handle_receipt(*id, &Answer::Holding, uplink, now));
+                self.pace.note_taken(ids.len(), now);
                 findings.extend(ids.into_iter().map(|id| (id, Finding::Holding)));
             }
             CourierMessage::Checked(Checked { held, lapses }) => {
@@ -412,7 +439,10 @@ impl Courier {
                 route.paused_until = now + span;
                 route.slow_down(span, now);
             }
-            CourierMessage::Offer(..) | CourierMessage::Batch(_) | CourierMessage::Check(_) => {
+            CourierMessage::Offer(..)
+            | CourierMessage::Batch(_)
+            | CourierMessage::Herd(_)
+            | CourierMessage::Check(_) => {
                 outbox.close(link, CloseReason::Misbehaved("a builder sent a parcel"));
             }
         }
@@ -475,6 +505,7 @@ impl Courier {
             route.lane.dialer.act(lane_need, now, outbox);
             [route.main.grace, route.lane.grace] = [GRACE_HOLDS * self.uplink.hold; 2];
             route.main.own_delay = self.uplink.queue;
+            route.is_passing = self.passing & route.bit != 0;
             route.send(parcels, &mut self.stats, outbox, now);
             let dials_at =
                 route.main.dialer.poll_timeout(need).min(route.lane.dialer.poll_timeout(lane_need));

@@ -13,6 +13,7 @@ use ferro_wire::courier::{Answer, BuilderSet, MAX_QUESTIONS, ParcelId};
 use super::CourierStats;
 use super::dialer::Dialer;
 use super::link::Link;
+use super::pace::Pace;
 use super::repeats::{MAX_QUEUED, Repeats};
 use super::uplink::Uplink;
 use super::window::{CHECKS_PER_TEST, FIRST_WINDOW, Window};
@@ -33,8 +34,6 @@ const WINDOW_BYTES: u64 = 128 << 10;
 const LONGEST_QUEUE: Duration = Duration::from_millis(300);
 /// A check takes no more parcels once it names this many transactions.
 const NAMES_PER_CHECK: usize = 16;
-/// A builder that has taken this many first offers within this time counts as *brisk* for as long again.
-const BRISK: (usize, Duration) = (64, Duration::from_secs(1));
 
 /// The courier's dealings with one builder.
 #[derive(Debug)]
@@ -62,9 +61,11 @@ pub(super) struct Route {
     pub is_hampered: bool,
     /// Whether the last repeat with a good prospect was in vain. If not, those go on when the builder has us slow down.
     has_wasted_hint: bool,
-    /// How many first offers it has taken since when.
-    taken: (usize, Moment),
-    brisk_until: Moment,
+    /// Whether the builder passes herds on.
+    pub is_passing: bool,
+    pace: Pace,
+    /// When the latest first offer that it has taken was sent.
+    pub last_taken_left_at: Moment,
 }
 
 impl Route {
@@ -85,8 +86,9 @@ impl Route {
             paused_until: now,
             is_hampered: false,
             has_wasted_hint: false,
-            taken: (0, now),
-            brisk_until: now,
+            is_passing: false,
+            pace: Pace::default(),
+            last_taken_left_at: Moment::START,
         }
     }
 
@@ -189,7 +191,8 @@ impl Route {
             uplink.note_answer(self.bit, id, request.sent_at, now);
         }
         if request.is_first && !is_in_vain {
-            self.note_taken(now);
+            self.pace.note_taken(1, now);
+            self.last_taken_left_at = self.last_taken_left_at.max(request.sent_at);
         }
         self.withdraw(id);
         true
@@ -197,7 +200,7 @@ impl Route {
 
     /// Whether the builder is brisk, and this parcel's first offer is in line for it.
     pub fn is_coming_to(&self, id: ParcelId, now: Moment) -> bool {
-        now < self.brisk_until
+        self.pace.is_brisk(now)
             && (self.has_offered(id)
                 || self.fresh.contains(&id)
                 || self.large.contains(&(None, id)))
@@ -273,7 +276,7 @@ impl Route {
         while let Some((prospect, id)) = self.next_large(uplink.turn_after(), now) {
             self.withdraw(id);
             if let Some(contents) = self.lacked(id, parcels).filter(|_| !self.has_offered(id)) {
-                self.offer((id, contents), prospect, outbox, now);
+                self.offer((id, contents), (prospect, false), outbox, now);
                 self.lane.send_batch(outbox);
                 self.main.send_batch(outbox);
                 uplink.note_offer(self.bit, id, contents.cost_bytes(), now);
@@ -288,14 +291,6 @@ impl Route {
             return Moment::NEVER;
         }
         self.next_repeat_at().min(self.main.poll_timeout()).min(self.lane.poll_timeout())
-    }
-
-    fn note_taken(&mut self, now: Moment) {
-        let (count, since) = self.taken;
-        self.taken = if now - since > BRISK.1 { (1, now) } else { (count + 1, since) };
-        if self.taken.0 == BRISK.0 {
-            (self.taken, self.brisk_until) = ((0, now), now + BRISK.1);
-        }
     }
 
     /// The builder answers the lane on the main link that it has greeted.
@@ -357,7 +352,10 @@ impl Route {
     ) {
         let Some(contents) = self.lacked(id, parcels) else { return };
         if contents.cost_bytes() <= LARGE_BYTES {
-            stats.offers += u64::from(self.offer((id, contents), prospect, outbox, now));
+            let is_to_pass_on =
+                self.is_passing && prospect.is_none() && parcels[&id].is_shared_out();
+            stats.offers +=
+                u64::from(self.offer((id, contents), (prospect, is_to_pass_on), outbox, now));
         } else if !self.has_offered(id) {
             self.large.insert((prospect, id));
         }
@@ -377,7 +375,7 @@ impl Route {
     fn offer(
         &mut self,
         parcel @ (id, _): (ParcelId, &Contents),
-        prospect: Option<Prospect>,
+        kind @ (prospect, _): (Option<Prospect>, bool),
         outbox: &mut Outbox,
         now: Moment,
     ) -> bool {
@@ -388,7 +386,7 @@ impl Route {
         };
         let is_new = !link.has_offered(id);
         if is_new {
-            link.offer(parcel, prospect, outbox, now);
+            link.offer(parcel, kind, outbox, now);
         }
         is_new
     }

@@ -42,6 +42,8 @@ pub(super) struct Offer {
     pub request: Option<Box<Request>>,
     /// Whether a courier has brought it in a batch.
     pub is_batched: bool,
+    /// Its transactions, if it is of a herd and goes on to the other builders.
+    pub to_pass_on: Option<Vec<Tx>>,
     /// That of the first part that did not get in.
     pub answer: Answer,
     /// Present if it has added to the pool, or [paid](Verdict::paid_sat) without.
@@ -177,6 +179,7 @@ impl Offer {
             watch,
             request,
             is_batched: false,
+            to_pass_on: None,
             answer,
             paid_sat,
             ops,

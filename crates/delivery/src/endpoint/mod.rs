@@ -4,6 +4,7 @@
 
 mod excess;
 mod exchange;
+mod herds;
 mod judge;
 mod mesh;
 mod replies;
@@ -23,6 +24,7 @@ use ferro_wire::{LinkId, Moment, NodeId};
 
 use self::excess::Excess;
 use self::exchange::Exchange;
+use self::herds::Herds;
 pub use self::judge::heavier_twin;
 use self::judge::{Judge, NAME_OPS, Offer};
 pub(crate) use self::judge::{MAX_TXIDS, ends_with_a_hint};
@@ -48,6 +50,7 @@ pub struct Endpoint {
     judge: Judge,
     /// Only a builder has one, and nobody comes to any other node's endpoint.
     pub(crate) exchange: Option<Box<Exchange>>,
+    pub(crate) herds: Herds,
     /// Each sender's main links. The newest takes the answers to its rescues, but may be given up for an older one.
     main_links: BTreeSet<(NodeId, LinkId)>,
     replies: Replies,
@@ -77,7 +80,8 @@ impl Endpoint {
         let (main_links, replies, offered_at, stats) = Default::default();
         let trust = Budget::new(TRUSTED_OFFERS.0, TRUSTED_OFFERS.1, now);
         let (judge, refused) = (Judge::new(seed), Excess::new(REFUSED_BYTES, now));
-        Self { judge, exchange, main_links, replies, offered_at, trust, refused, stats }
+        let herds = Herds::new(now);
+        Self { judge, exchange, herds, main_links, replies, offered_at, trust, refused, stats }
     }
 
     /// Tells a sender that has dialled us where our count of lapses starts.
@@ -103,7 +107,7 @@ impl Endpoint {
         cx: &mut Context<'_>,
     ) {
         match message {
-            CourierMessage::Offer(..) | CourierMessage::Batch(_) => {
+            CourierMessage::Offer(..) | CourierMessage::Batch(_) | CourierMessage::Herd(_) => {
                 self.handle_offers(Origin::Courier(link), link, &message, cx)
             }
             CourierMessage::Check(questions) => self.answer_check(link, &questions, cx),
@@ -121,7 +125,7 @@ impl Endpoint {
         let mut mains = self.main_links.range((sender, LinkId(0))..=(sender, LinkId(u64::MAX)));
         let main = mains.next_back().map_or(link, |(_, newest)| *newest);
         match message {
-            CourierMessage::Offer(..) | CourierMessage::Batch(_) => {
+            CourierMessage::Offer(..) | CourierMessage::Batch(_) | CourierMessage::Herd(_) => {
                 self.handle_offers(Origin::Rescue(link), main, &message, cx)
             }
             _ => cx.outbox.close(link, CloseReason::Misbehaved("no offer on a link for rescues")),
@@ -148,6 +152,9 @@ impl Endpoint {
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
+        if self.herds.handle_verdict(&verdict) {
+            return;
+        }
         let Some(offer) = self.judge.handle_verdict(verdict, cx) else { return };
         if let Watch::Courier(link, id) = offer.watch {
             // A rescue also pays for its own checks and repeats.
@@ -157,6 +164,9 @@ impl Endpoint {
             }
             self.pace_refusals(&offer, cx);
             let has_added = offer.paid_sat.is_some();
+            if let Some(txs) = offer.to_pass_on.as_ref().filter(|_| has_added) {
+                self.herds.gather((id, txs), offer.origin, cx);
+            }
             let warning =
                 if has_added { None } else { charge(Origin::Courier(link), offer.ops, cx) };
             self.count(&offer.answer, has_added);
@@ -179,7 +189,8 @@ impl Endpoint {
     pub(crate) fn poll_timeout(&self) -> Moment {
         match &self.exchange {
             _ if self.judge.watches.has_work() => Moment::START,
-            Some(exchange) => exchange.signer.due_at(true).min(self.replies.poll_timeout()),
+            Some(exchange) => (exchange.signer.due_at(true).min(self.replies.poll_timeout()))
+                .min(self.herds.poll_timeout()),
             None => self.replies.poll_timeout(),
         }
     }
@@ -231,8 +242,11 @@ impl Endpoint {
         message: &CourierMessage,
         cx: &mut Context<'_>,
     ) {
-        let is_batched = matches!(message, CourierMessage::Batch(_));
-        message.offers().for_each(|(id, txs)| self.submit(origin, (link, id), txs, is_batched, cx));
+        let is_batched = !matches!(message, CourierMessage::Offer(..));
+        let is_herd = matches!(message, CourierMessage::Herd(_)) && self.exchange.is_some();
+        for (id, txs) in message.offers() {
+            self.submit(origin, (link, id), txs, (is_batched, is_herd), cx);
+        }
     }
 
     fn submit(
@@ -240,11 +254,12 @@ impl Endpoint {
         origin: Origin,
         (link, id): (LinkId, ParcelId),
         txs: &[Tx],
-        is_batched: bool,
+        (is_batched, is_herd): (bool, bool),
         cx: &mut Context<'_>,
     ) {
         let mut offer = Offer::new(origin, Watch::Courier(link, id), id.priority.0, None);
         offer.is_batched = is_batched;
+        offer.to_pass_on = (is_herd && self.herds.is_ours_to_pass_on(txs)).then(|| txs.to_vec());
         let is_quiet =
             self.offered_at.get(&origin.link()).is_none_or(|at| cx.now - *at >= TRUSTED.1);
         self.offered_at.insert(origin.link(), cx.now);

@@ -119,7 +119,7 @@ impl Sender {
     pub fn handle_beat(&mut self, builder: u16, beat: &ReceivedBeat, now: Moment) {
         let (changes, bit) = (self.builders.handle_beat(builder, beat, now), bit_of(builder));
         self.builders.note_lateness(builder, self.courier.linked() & bit != 0);
-        self.courier.busy = self.builders.busy;
+        (self.courier.busy, self.courier.congested) = (self.builders.busy, self.builders.congested);
         self.vouchings[usize::from(builder)].slack = 2 * self.builders.slack();
         self.vouchings[usize::from(builder)].direct_slack = self.builders.beats_slack();
         self.courier.is_crowded = self.builders.are_crowded();
@@ -208,6 +208,9 @@ impl Sender {
         }
         let is_holding = finding == Finding::Holding;
         let (is_lacking, is_lost) = (finding == Finding::Lacking, finding == Finding::Lost);
+        // Repeats go one to a message and among the repairs, which is far too slow for a herd.
+        let is_first_offer_due =
+            is_lacking && parcel.is_in_herd && carrier.is_none() && parcel.answers.given & bit == 0;
         let was_watched = is_lacking && parcel.answered(bit, &self.vouchings, now)[1] != 0;
         if was_held && was_watched {
             // One loss that brought no notice casts doubt on all.
@@ -255,6 +258,10 @@ impl Sender {
         }
         if is_lost {
             *self.noticed.entry(id).or_default() |= bit;
+        } else if is_first_offer_due {
+            self.courier.offer_first(id, bit);
+            let attempt = self.parcels.get_mut(&id).and_then(|parcel| parcel.attempt.as_mut());
+            attempt.into_iter().for_each(|attempt| attempt.is_lacked = true);
         } else if !is_lacking || self.mend(id, bit, now) != 0 {
             self.note_answered(id, bit, carrier, now);
         }

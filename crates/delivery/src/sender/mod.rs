@@ -172,7 +172,6 @@ impl Sender {
         let postponed = self.courier.offer_new(id, lacking, (is_lone, is_crowded), cx.now);
         let is_in_herd = postponed.is_some();
         self.parcels.entry(id).and_modify(|parcel| parcel.is_in_herd = is_in_herd);
-        self.courier.handle_timeout(&self.parcels, cx.outbox, cx.now);
         // Any link will do for a large herd, of which carriers could take only a little.
         let least = if is_in_herd && is_crowded { 1 } else { self.builders.others.count_ones() };
         let lacks_courier = 2 * self.courier.links() < least as usize;
@@ -189,6 +188,7 @@ impl Sender {
             self.ask(id, self.builders.others & !lacking, cx.now);
         }
         self.begin_delivery(id, lacking, None, cx.now).postponed = postponed.unwrap_or(0);
+        self.courier.handle_timeout(&self.parcels, cx.outbox, cx.now);
     }
 
     /// The same for a payment. Returns until when gossip should say nothing of it, if it has left through a carrier.

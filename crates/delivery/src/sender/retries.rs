@@ -28,6 +28,10 @@ const LAST: u32 = 6;
 const FIRST_BY_COURIER: usize = 3;
 /// A parcel that most builders have never answered for goes on, at waits that double up to this.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// For so long a few builders are asked about a close of a herd. The rest then wait for the herd's end, but no longer
+/// than this if one of the few has lacked it, and if none has.
+const FEW_ASKED_FOR: Duration = Duration::from_secs(2);
+const ALL_ASKED_BY: [Duration; 2] = [Duration::from_secs(3), Duration::from_millis(5_500)];
 /// Carriers cannot take more packages than this in time. Their signed answers would only keep the node from the rest.
 const MOST_GOING_ROUND: usize = 256;
 
@@ -191,24 +195,25 @@ impl Sender {
         self.wait_until(due_at, id, attempt, now);
     }
 
-    /// Once gossip has had time to spread one of a herd, the other builders are asked, and are sent it if they lack it.
+    /// Asks a few more builders about a close of a herd. One that lacks it is sent it, and passes it on. The rest are asked
+    /// together once the herd is over, since that many answers would slow its saving.
     fn follow_herd(&mut self, id: ParcelId, mut attempt: Attempt, now: Moment) {
-        let parcel = &self.parcels[&id];
-        let (is_held, is_refused) = (parcel.answers.holding != 0, self.refused.contains(&id));
-        let is_in_line = !is_held && self.in_line_at(id, attempt.silent, now) != 0;
-        let since = if is_in_line { now } else { parcel.answered_at };
-        let mut due_at = since.max(attempt.began_at) + STEP;
-        // The questions slow the saving of the rest. But they must leave time to repair a builder that gossip fails.
-        if let Some(grew_at) = self.timers.crowded_at.filter(|_| is_held) {
-            due_at = due_at.max((grew_at + STEP).min(attempt.began_at + STEP * 2));
-        }
-        if due_at <= now || is_refused {
-            let rest = std::mem::take(&mut attempt.postponed) & attempt.silent;
+        let (parcel, age) = (&self.parcels[&id], now - attempt.began_at);
+        let is_held = parcel.answers.holding != 0;
+        let is_in_line =
+            !is_held && self.courier.is_taking_what_left_by(attempt.began_at + STEP, now);
+        let is_on_its_way = is_in_line || is_held && now - parcel.answered_at < RESCUES_WAIT;
+        let is_growing =
+            age < ALL_ASKED_BY[usize::from(!attempt.is_lacked)] && self.was_crowded(STEP, now);
+        let (rest, mut wait) = (attempt.postponed & attempt.silent, RESCUES_WAIT);
+        if self.refused.contains(&id) || !(age < FEW_ASKED_FOR || is_growing || is_on_its_way) {
             let send = if is_held { Courier::ask } else { Courier::offer_first };
             send(&mut self.courier, id, rest);
-            (attempt.began_at, due_at) = (now, now + STEP);
+            (attempt.postponed, attempt.began_at, wait) = (0, now, STEP);
+        } else if age < FEW_ASKED_FOR && !is_in_line {
+            attempt.postponed = rest & !self.courier.ask_a_few(id, rest, now);
         }
-        self.wait_until(due_at, id, attempt, now);
+        self.wait_until(now + wait, id, attempt, now);
     }
 
     fn wait_until(&mut self, due_at: Moment, id: ParcelId, attempt: Attempt, now: Moment) {

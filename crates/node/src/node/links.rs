@@ -47,8 +47,13 @@ impl Node {
             if matches!(message, PeerMessage::Goodbye(GoodbyeReason::Busy)) {
                 self.delivery.courier_mut().handle_dismissal(link);
             }
+            let is_greeting = matches!(message, PeerMessage::Hello(_));
             if let Some(peer) = self.peers.handle_message(&mut self.outbox, now, link, message) {
                 self.handle_peer_up(&peer);
+            }
+            // A courier's link is up before the builder has greeted it.
+            if let Some(info) = self.peers.info(link).filter(|_| is_greeting) {
+                self.delivery.handle_features(&info.peer, info.features);
             }
             if !self.is_ready() {
                 self.follow();
@@ -81,7 +86,7 @@ impl Node {
             }
             (Message::Carry(message), Purpose::Gossip | Purpose::Courier) => {
                 self.drive_delivery(|delivery, cx| {
-                    delivery.handle_carry_message(link, message, cx)
+                    delivery.handle_carry_message(&peer, message, cx)
                 });
             }
             _ => self

@@ -59,6 +59,8 @@ impl Class {
         match self.way {
             Way::Gossip | Way::Courier | Way::Fork => 24 << 20,
             Way::Rescue => 16 << 20,
+            // Builders pass herds on without waiting for answers, and each close comes from two of them.
+            Way::CarriedPackage if self.trust == Trust::Chosen => 48 << 20,
             Way::CarriedPayment if self.trust != Trust::Stranger => 12 << 20,
             Way::CarriedPackage | Way::CarriedPayment => 6 << 20,
         }

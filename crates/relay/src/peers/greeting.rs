@@ -117,7 +117,7 @@ impl Peers {
 
     fn hello(&self, purpose: Purpose, insists: bool) -> PeerMessage {
         let (network, listen_port) = (self.me.network.id, self.me.listen_port);
-        let (version, features) = (VERSION, Features::FEED);
+        let (version, features) = (VERSION, Features::ALL);
         PeerMessage::Hello(Hello { version, features, network, purpose, listen_port, insists })
     }
 }

@@ -29,6 +29,9 @@ pub const MAX_HELD: usize = 256;
 const MAX_CONFLICTS: usize = 128;
 const MAX_DETAIL_BYTES: usize = 256;
 
+/// Packages with at most [`MAX_BATCH_TXS`] transactions in all.
+pub type Offers = Vec<(ParcelId, Arc<[Tx]>)>;
+
 /// A message on a courier link. The builder answers each `Offer` with one `Receipt`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CourierMessage {
@@ -37,7 +40,9 @@ pub enum CourierMessage {
     /// The builder's answer.
     Receipt(ParcelId, Answer),
     /// Several offers. Each is answered by a `Receipt`, or in a `Held`.
-    Batch(Vec<(ParcelId, Arc<[Tx]>)>),
+    Batch(Offers),
+    /// A `Batch` that few builders are sent. Please [pass on](crate::carry::CarryMessage::Herd) what is new to you.
+    Herd(Offers),
     /// The answer [`Holding`](Answer::Holding) to each of these, which came in batches.
     Held(Vec<ParcelId>),
     /// The package was held, and has left the pool.
@@ -127,7 +132,7 @@ pub(crate) fn read_parcel(reader: &mut Reader<'_>) -> Result<Arc<[Tx]>, WireErro
     read_txs(reader, MAX_PARCEL_TXS)
 }
 
-fn read_batch(reader: &mut Reader<'_>) -> Result<CourierMessage, WireError> {
+pub(crate) fn read_offers(reader: &mut Reader<'_>) -> Result<Offers, WireError> {
     let mut room = MAX_BATCH_TXS;
     let offers = reader.list(MAX_BATCH_TXS, |reader| {
         let (id, txs) = (ParcelId::read(reader)?, read_txs(reader, room)?);
@@ -137,7 +142,11 @@ fn read_batch(reader: &mut Reader<'_>) -> Result<CourierMessage, WireError> {
     if offers.is_empty() {
         return Err(WireError::Invalid("empty batch"));
     }
-    Ok(CourierMessage::Batch(offers))
+    Ok(offers)
+}
+
+pub(crate) fn write_offers<'w, W: Writer>(writer: &'w mut W, offers: &Offers) -> &'w mut W {
+    writer.list(offers, |writer, (id, txs)| id.write(writer).list(txs, Writer::tx))
 }
 
 fn read_txs(reader: &mut Reader<'_>, most: usize) -> Result<Arc<[Tx]>, WireError> {
@@ -150,7 +159,7 @@ impl CourierMessage {
     pub fn offers(&self) -> impl Iterator<Item = (ParcelId, &[Tx])> {
         let (single, batch) = match self {
             Self::Offer(id, txs) => (Some((*id, &txs[..])), &[][..]),
-            Self::Batch(offers) => (None, &offers[..]),
+            Self::Batch(offers) | Self::Herd(offers) => (None, &offers[..]),
             _ => (None, &[][..]),
         };
         single.into_iter().chain(batch.iter().map(|(id, txs)| (*id, &txs[..])))
@@ -162,8 +171,9 @@ impl CourierMessage {
             2 => Self::Receipt(ParcelId::read(reader)?, Answer::read(reader)?),
             3 => Self::Notice(ParcelId::read(reader)?),
             4 => Self::Hint(ParcelId::read(reader)?),
-            5 => read_batch(reader)?,
+            5 => Self::Batch(read_offers(reader)?),
             6 => Self::Held(reader.list(MAX_HELD, ParcelId::read)?),
+            7 => Self::Herd(read_offers(reader)?),
             9 => Self::Check(reader.list(MAX_QUESTIONS, Question::read)?),
             10 => Self::Checked(Checked { held: reader.u16()?, lapses: reader.varint()? }),
             11 => Self::Vouch(reader.varint()?),
@@ -176,9 +186,8 @@ impl CourierMessage {
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
             Self::Offer(id, txs) => id.write(writer.u8(0)).list(txs, Writer::tx),
-            Self::Batch(offers) => writer
-                .u8(5)
-                .list(offers, |writer, (id, txs)| id.write(writer).list(txs, Writer::tx)),
+            Self::Batch(offers) => write_offers(writer.u8(5), offers),
+            Self::Herd(offers) => write_offers(writer.u8(7), offers),
             Self::Held(ids) => writer.u8(6).list(ids, |writer, id| id.write(writer)),
             Self::Check(questions) => writer.u8(9).list(questions, Question::write),
             Self::Checked(Checked { held, lapses }) => writer.u8(10).u16(*held).varint(*lapses),

@@ -397,7 +397,11 @@ impl Rig {
                         .is_some_and(|(tamper, to)| !tamper([host, to], message)),
                     Message::Gossip(GossipMessage::Open(_)) => false,
                     Message::Gossip(_) => !self.carries_gossip,
-                    Message::Courier(CourierMessage::Offer(..) | CourierMessage::Batch(_)) => {
+                    Message::Courier(
+                        CourierMessage::Offer(..)
+                        | CourierMessage::Batch(_)
+                        | CourierMessage::Herd(_),
+                    ) => {
                         !self.carries_parcels
                             || purpose.is_some() && purpose == self.drops_offers_on
                     }

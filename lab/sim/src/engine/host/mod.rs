@@ -46,6 +46,8 @@ pub struct Host {
     pub heartbeat_delay: Duration,
     /// Present if its way out is slower than the usual card.
     pub uplink_bits_per_s: Option<u64>,
+    /// How many times as long as usual its main loop takes for anything.
+    pub slowness: u32,
     /// Its packets so far.
     pub tally: Tally,
     queue: BinaryHeap<Scheduled>,
@@ -117,6 +119,7 @@ impl Host {
             is_thin: false,
             heartbeat_delay: Duration::ZERO,
             uplink_bits_per_s: None,
+            slowness: 1,
             tally: Tally::default(),
             usage: Usage::default(),
         }
@@ -376,7 +379,7 @@ impl Host {
 
     fn spend(&mut self, cpu: Duration) {
         if self.node().is_some() {
-            self.now += cpu;
+            self.now += cpu * self.slowness;
             self.usage.cpu += cpu;
         }
     }

@@ -113,7 +113,7 @@ impl Host {
                 empty_batch_if(way == Way::Out, message);
                 // Builders pass requests on by their couriers' links too.
                 let is_swallowed = match message {
-                    Message::Carry(carried) => matches!(carried, CarryMessage::Request(_)),
+                    Message::Carry(carried) => !matches!(carried, CarryMessage::Reply(..)),
                     _ => is_package,
                 };
                 is_swallowed && way == Way::Out

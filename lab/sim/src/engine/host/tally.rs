@@ -68,6 +68,7 @@ impl Errand {
                 Body::Parcel(..) => Self::Payments,
                 Body::Questions(_) => Self::Questions,
             },
+            Message::Carry(CarryMessage::Herd(_)) => Self::Rescues,
             Message::Carry(CarryMessage::Reply(_, it)) if it.is_urgent => Self::UrgentAnswers,
             Message::Carry(_) => Self::Answers,
             Message::Peer(_) => Self::Upkeep,

@@ -27,6 +27,9 @@ const QUEUE: Duration = Duration::from_secs(2);
 /// A run is given up once builders' lines have lost this many messages that are yet to be sent again. That bounds
 /// its memory, which a collapse would otherwise take all of.
 const MOST_HELD: usize = 8_000_000;
+/// How many times slower a starved builder is. A close then takes it 0.1 ms, as two real signatures and a verdict do
+/// on three slow cores of which nearly half is stolen.
+const STARVED: u32 = 7;
 /// The blocks that a reorganization undoes.
 const UNDONE: u32 = 6;
 
@@ -113,6 +116,13 @@ impl Census {
             }
             Trouble::Herd => {
                 swallow_at_a_quarter(stage);
+                self.load.send_herd(stage);
+            }
+            Trouble::StarvedHerd => {
+                let starved = (builders * 6).div_ceil(40);
+                (builders - starved..builders).for_each(|it| world.host_mut(it).slowness = STARVED);
+                let payout = Payout::faucet();
+                stage.call(0, Call::Block(BlockCall::Generate { payout, txs: None, submit: true }));
                 self.load.send_herd(stage);
             }
             Trouble::Partition => (0..nodes).for_each(|host| world.set_side(host, host as u8 % 2)),
