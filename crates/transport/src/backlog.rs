@@ -20,14 +20,11 @@ pub(crate) struct Backlog {
 }
 
 impl Backlog {
-    /// Appends whatever `write` does.
-    pub(crate) fn append(&mut self, write: impl FnOnce(&mut Frames)) {
-        write(&mut self.tail);
-        let (whole, _) = self.tail.waiting().as_chunks::<PIECE_BYTES>();
-        if !whole.is_empty() {
-            self.pieces.extend(whole.iter().map(|piece| piece.as_slice().into()));
-            self.tail.consume(size_of_val(whole));
+    pub(crate) fn extend(&mut self, mut bytes: &[u8]) {
+        while let Some(part) = bytes.split_off(..PIECE_BYTES - self.tail.waiting().len()) {
+            self.pieces.push_back([std::mem::take(&mut self.tail).waiting(), part].concat().into());
         }
+        self.tail.extend(bytes);
     }
 
     /// Fills `record` with the first bytes. There must be enough.
@@ -72,7 +69,7 @@ mod tests {
             backlog.allocated_bytes() <= backlog.len() * 101 / 100 + 3 * PIECE_BYTES
         };
         for _ in 0..100 {
-            backlog.append(|frames| frames.extend(&[7; 90_000]));
+            backlog.extend(&[7; 90_000]);
             assert!(is_tight(&backlog));
         }
         while backlog.len() > 0 {

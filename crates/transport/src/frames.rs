@@ -3,10 +3,17 @@
 use ferro_wire::{MAX_MESSAGE_BYTES, Message, WireError};
 
 const PREFIX_BYTES: usize = size_of::<u32>();
-/// The room that a frame starts with, which holds a tick's offers without growing.
-const FIRST_BYTES: usize = 512;
 /// Beyond this, room is a power of two. The allocator keeps megabytes for each large size that it is asked for.
 const LARGE_BYTES: usize = 16 * 1024;
+
+/// Appends one frame to `bytes`, with whatever `write` appends as its body.
+pub(crate) fn write_frame(bytes: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let start = bytes.len();
+    bytes.extend([0; PREFIX_BYTES]);
+    write(bytes);
+    let len = u32::try_from(bytes.len() - start - PREFIX_BYTES).unwrap_or(u32::MAX);
+    bytes[start..start + PREFIX_BYTES].copy_from_slice(&len.to_le_bytes());
+}
 
 /// Bytes in order, which own no memory while there are none.
 #[derive(Debug, Default)]
@@ -16,16 +23,6 @@ pub(crate) struct Frames {
 }
 
 impl Frames {
-    /// Appends one frame, with whatever `write` appends as its body.
-    pub(crate) fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
-        let start = self.bytes.len();
-        self.bytes.reserve(FIRST_BYTES);
-        self.extend(&[0; PREFIX_BYTES]);
-        write(&mut self.bytes);
-        let len = u32::try_from(self.bytes.len() - start - PREFIX_BYTES).unwrap_or(u32::MAX);
-        self.bytes[start..start + PREFIX_BYTES].copy_from_slice(&len.to_le_bytes());
-    }
-
     /// Takes the first frame, if it is whole. One that is too long is refused by its prefix.
     pub(crate) fn pop(&mut self) -> Option<Result<Message, WireError>> {
         let (prefix, rest) = self.waiting().split_first_chunk()?;

@@ -4,6 +4,7 @@
 //! that lane's stream. Earlier lanes always go first, so a message waits for at most one segment of
 //! a later one. There are no windows to negotiate: TCP's own slows the sender down.
 
+use std::borrow::Cow;
 use std::io;
 use std::task::{Context, Poll, ready};
 
@@ -11,6 +12,7 @@ use ferro_wire::{Lane, Message, WireError};
 
 use crate::backlog::Backlog;
 use crate::channel::Channel;
+use crate::encoder::Encoder;
 use crate::frames::Frames;
 
 /// Stops a fast reader with a long backlog from keeping the thread.
@@ -53,10 +55,9 @@ impl Lanes {
     }
 
     /// Queues a message in its lane.
-    pub(crate) fn send(&mut self, message: &Message) {
-        let encode =
-            if self.channel.is_compact { Message::encode_compact } else { Message::encode };
-        self.queue(message.lane()).append(|frames| frames.push(|bytes| encode(message, bytes)));
+    pub(crate) fn send(&mut self, message: Cow<'_, Message>, encoder: &mut Encoder) {
+        let (lane, is_compact) = (message.lane(), self.channel.is_compact);
+        self.queue(lane).extend(encoder.frame(message, is_compact));
     }
 
     /// Bytes queued, or read and not yet taken.
@@ -178,7 +179,7 @@ mod tests {
                 if sent[1].len() < 100_000 {
                     let (lane, len) = (rng.random_range(0..LANES), 1 << rng.random_range(0..16));
                     let bytes: Vec<u8> = (0..len).map(|_| rng.random()).collect();
-                    outgoing[lane].append(|frames| frames.extend(&bytes));
+                    outgoing[lane].extend(&bytes);
                     sent[lane].extend(bytes);
                 }
                 let mut record = [0; RECORD_BYTES];

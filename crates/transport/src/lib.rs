@@ -9,7 +9,7 @@
 //! 2. a Noise handshake, which proves each end's [`Identity`] (`handshake`, `noise`), and
 //!    then encrypted records (`channel`, `cipher`);
 //! 3. two lanes, so that the contents of a block never hold up a package (`lanes`);
-//! 4. length-prefixed messages in each lane (`frames`).
+//! 4. length-prefixed messages in each lane (`frames`, `encoder`).
 //!
 //! Sending only queues. [`Transport::flush`] then writes everything queued for a link at once, so
 //! a caller that handles all that is ready before it flushes pays one system call for each link.
@@ -31,6 +31,7 @@ mod cipher;
 mod config;
 mod credit;
 mod delay;
+mod encoder;
 mod error;
 mod event;
 mod frames;

@@ -1,5 +1,6 @@
 //! All of one node's links.
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::io;
@@ -18,7 +19,8 @@ use crate::account::Account;
 use crate::ahead::AheadTotals;
 use crate::callers::Callers;
 use crate::credit::Payers;
-use crate::frames::Frames;
+use crate::encoder::Encoder;
+use crate::frames::write_frame;
 use crate::handshake::{Handshake, Handshaker};
 use crate::lanes::Lanes;
 use crate::link::{Link, Step};
@@ -70,6 +72,7 @@ pub struct Transport {
     builders_links: FxHashMap<NodeId, Vec<LinkId>>,
     /// The inbound links that were closed last, oldest first.
     lingering: VecDeque<LinkId>,
+    encoder: Encoder,
     unflushed: Vec<LinkId>,
     /// When the pretended delays of express messages end. None is further off than the longest.
     departures: BTreeSet<(Moment, LinkId)>,
@@ -98,6 +101,7 @@ impl Transport {
             dials: FxHashSet::default(),
             builders_links: FxHashMap::default(),
             lingering: VecDeque::new(),
+            encoder: Encoder::default(),
             unflushed: Vec::new(),
             departures: BTreeSet::new(),
             failures: VecDeque::new(),
@@ -127,7 +131,7 @@ impl Transport {
     pub fn apply(&mut self, action: LinkAction) {
         match action {
             LinkAction::Dial { link, contact } => self.dial(link, contact),
-            LinkAction::Send { link, message } => self.send(link, &message),
+            LinkAction::Send { link, message } => self.queue_message(link, Cow::Owned(message)),
             LinkAction::Pause { link, until } => self.pause(link, until),
             LinkAction::Drain { link } => _ = self.links.get_mut(&link).map(|link| link.drain()),
             LinkAction::Credit { link, fee_sat } => self.credit(link, fee_sat),
@@ -157,33 +161,39 @@ impl Transport {
 
     /// Queues a message until the next [`flush`](Self::flush).
     pub fn send(&mut self, link: LinkId, message: &Message) {
+        self.queue_message(link, Cow::Borrowed(message));
+    }
+
+    fn queue_message(&mut self, link: LinkId, message: Cow<'_, Message>) {
         if message.is_express() {
             self.links.entry(link).and_modify(|link| link.has_express = true);
         }
-        if let Message::Peer(PeerMessage::Hello(hello)) = message
+        if let Message::Peer(PeerMessage::Hello(hello)) = &*message
             && let Some(dialled) =
                 self.links.get_mut(&link).filter(|link| link.direction == Direction::Outbound)
         {
             dialled.has_spoken = true;
             dialled.account.set_purpose(hello.purpose);
         }
-        self.queue(link, |lanes| lanes.send(message));
+        self.queue(link, |lanes, encoder| lanes.send(message, encoder));
     }
 
     /// Queues any bytes as a frame. This is for attacking nodes in tests.
     pub fn send_frame(&mut self, link: LinkId, lane: Lane, body: &[u8]) {
-        let write = |frames: &mut Frames| frames.push(|bytes| bytes.extend_from_slice(body));
-        self.queue(link, |lanes| lanes.queue(lane).append(write));
+        let mut frame = Vec::new();
+        write_frame(&mut frame, |bytes| bytes.extend_from_slice(body));
+        self.send_unframed(link, lane, &frame);
     }
 
     /// Queues bytes without framing them, so that an attacker can lie about a frame's length.
     pub fn send_unframed(&mut self, link: LinkId, lane: Lane, bytes: &[u8]) {
-        self.queue(link, |lanes| lanes.queue(lane).append(|frames| frames.extend(bytes)));
+        self.queue(link, |lanes, _| lanes.queue(lane).extend(bytes));
     }
 
     /// Writes what has been queued since the last call, as far as that is quick. The rest follows
     /// by itself while the transport is polled.
     pub fn flush(&mut self) {
+        self.encoder.end_turn();
         self.release_express();
         let mut inbound_time = Duration::ZERO;
         self.stopwatch.start();
@@ -350,10 +360,10 @@ impl Transport {
         self.links.insert(id, Box::new(Link::new(end, meter, handshake, patience, account, waker)));
     }
 
-    fn queue(&mut self, id: LinkId, write: impl FnOnce(&mut Lanes)) {
+    fn queue(&mut self, id: LinkId, write: impl FnOnce(&mut Lanes, &mut Encoder)) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let Some(lanes) = link.lanes() else { return };
-        write(lanes);
+        write(lanes, &mut self.encoder);
         if !std::mem::replace(&mut link.is_unflushed, true) {
             self.unflushed.push(id);
         }
