@@ -1,0 +1,62 @@
+# 52 relays in 32 GB
+
+## The problem
+
+At the end of [the rehearsal of 312](rehearsals-with-faults.md) the host of 52 waited for its disk 90% of the time, and 45 of its relays ended a block behind. We first blamed the writes.
+
+**They are near the least already.** A relay must keep its last blocks, to undo them and to serve them, and every output for good.
+
+| For a block of 180,000 transactions and 51 MB | MB | |
+|---|--:|---|
+| [Its file](block-bytes.md), without the outputs | 39 | Deleted three blocks later |
+| The ledger: the outputs, and 16 bytes for each transaction | 15 | Kept |
+| The index | 3.6 | Kept |
+| Its merges, on average over 14 blocks | 6 | |
+| Undo data | 0 | |
+| **Written**, with a sync for each MiB | **64** | 1.25 times the block |
+
+That is computed from the formats. `/proc` showed 47 MB for a block of 130,000. The main loop waits for none of it, and the tip waits only once 192 MiB are unsaved.
+
+**The host's records point to reads.** Until its page cache was full, a block cost it ten seconds of waiting a tenth of the time, and between blocks it waited for nothing. Then the waits began between blocks too, and grew.
+The host of 44 wrote 85% as much, and mostly waited a tenth of the time where the other waited all of it. No record counts the reads, so this is inferred.
+
+A host has about 600 MB for each of 52 relays. A relay's heap took 430, and by then its ledger and index took 220, in which its main loop looks up 1,300 coins a second at random. A block on its way to the disk takes 40 more.
+
+## The heap
+
+A throwaway wrapper around the allocator sampled stacks. With a full pool **237 MiB were in use, and 415 resident**. A reorganization of one full block had raised the first to 308 for a few seconds, and the second for good:
+
+- Freed memory was [kept for 80 s](cold-caches.md#the-allocator-and-the-compiler), and each block began that time anew.
+- A block leaves holes in every page of transactions. The main loop had taken those pages for its own, so the job that read the undone block needed 60 MiB of new ones.
+
+The variants ran side by side in one network of 15 relays: a copy of `lab/tools/dense-relays --storm --rate 4500` that gives each seat its own environment, with pools of 75 MvB, three blocks, and one of them undone.
+Each cell is three relays. The times are of those without followers, on a busy machine.
+
+| mimalloc's options | Heap after the reorganization, MiB | Of that in huge pages | Peak, all pages | Page faults in two minutes | µs/tx |
+|---|--:|--:|--:|--:|--:|
+| As before | 409 to 421 | 368 | 443 to 459 | 4,300 | 15.3, and 14.7 with a follower |
+| **Purge after 2 s, collect ten times as often, reclaim at most 32 pages** | **346 to 349** | 237 | 395 to 400 | 5,700 | 14.4, 14.6 |
+| The same, but reclaim none | 343 to 347 | 243 | 391 to 394 | 6,500 | 14.3, 14.3 |
+| The chosen ones, and split huge pages to purge them | 312 to 318 | 59 | 374 to 381 | 44,000 | 16.2, 17.1 |
+| That, and reclaim any number | 347 to 352 | 94 | 409 to 415 | 42,000 | 15.8 to 16.1 |
+
+Reclaiming none makes every free an atomic operation, so we kept a few. In an earlier run a short purge alone saved 40 MiB of the 70, and no huge pages at all cost a twentieth to a tenth more CPU.
+A host that is still short can have 30 MiB more from each relay for an eighth more CPU, with `MIMALLOC_ARENA_PURGE_MIN_SIZE=64`.
+
+## The kernel's read-ahead
+
+These machines read up to 8 MB ahead. We guessed that each missed coin did that, and it does not: with a tenth to six tenths of a file out of the cache, random lookups read 1.4 to 3.2 times what they needed. Coins in the ledger's order read five times as much.
+Lookups now have a descriptor that reads nothing ahead. Blocks keep the other, since peers and reorganizations read them in order, 32 to 1,024 transactions at a time.
+
+## What we did not build
+
+| Option | Why not |
+|---|---|
+| Drop a block's file from the cache as it is written | It frees 40 MB at most, since the kernel drops the last block first. A wallet's call reads its ancestors there, on the main loop, and a reorganization reads all of it. |
+| Keep the last blocks in memory, and write none | 150 MB of heap for 39 of writes. |
+| No read-ahead at all, with a block's groups read 256 KiB at a time | Written and thrown away: its callers ask for too little at once. |
+| Leave spent outputs out of the ledger | A new format, and this traffic spends under half of them. |
+
+## What is left
+
+52 relays now need about 610 MB each after 14 minutes, so the oldest tenth of their coins is on the disk. Few of those are spent. A longer run outgrows the cache at 19 MB a block, whatever the heap. No crowded host was run for this page.
