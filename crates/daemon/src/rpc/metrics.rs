@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use ferro_node::{GroupRole, LadderVerdict, Node, Reply, SavedReply};
 use ferro_pool::Reason;
 use ferro_relay::Direction;
+use ferro_relay::gossip::PassCause;
 use ferro_rpc::auth::Role;
 use ferro_rpc::version;
 use ferro_wire::Purpose;
@@ -285,6 +286,10 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     page.add_by("ferro_feed_partings_total", "Times that the node left its upstream.", "reason",
         ["blameless", "overflow", "stale", "late", "junk", "withholding"]
             .map(|reason| (reason, gossip.partings.get(reason).copied().unwrap_or(0))));
+    page.add_by("ferro_sync_passes_total", "Passes through a peer's pool.", "cause",
+        std::iter::zip(PassCause::NAMES, gossip.passes));
+    page.add_by("ferro_sync_work_total", "What pool sync has named, been offered and found.", "kind",
+        [("named", gossip.chunks_named), ("offered", gossip.listed_offers), ("found", gossip.listed_finds)]);
     let reasons = Reason::ALL.iter().map(|reason| reason.as_str());
     page.add_by("ferro_gossip_refusals_total", "Packages from peers that were refused.", "reason",
         reasons.map(|reason| (reason, gossip.refusals.get(reason).copied().unwrap_or(0))));

@@ -7,6 +7,7 @@ use ferro_pool::Pool;
 use ferro_wire::courier::ParcelId;
 use ferro_wire::{Clock, LinkId};
 
+use super::effort::Effort;
 use super::inventory::Inventory;
 use super::neighbour::Neighbour;
 use super::sketching::Sketcher;
@@ -57,5 +58,6 @@ pub(super) struct Common {
     pub(super) neighbours: BTreeMap<LinkId, Neighbour>,
     pub(super) inventory: Inventory,
     pub(super) sketcher: Sketcher,
+    pub(super) effort: Effort,
     pub(super) stats: GossipStats,
 }

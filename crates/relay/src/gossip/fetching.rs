@@ -395,6 +395,8 @@ impl Fetcher<'_, '_> {
 
     fn note_accepted(&mut self, verdict: &Verdict, accepted: &Accepted, want: Option<Want>) {
         self.supplier.window.note_answer(true);
+        let is_listed = want.is_some_and(|want| want.source == Source::Sync);
+        self.stats.listed_finds += u64::from(is_listed && accepted.has_added());
         if self.neighbour.is_stranger() {
             self.cx.outbox.credit(self.neighbour.peer.link, accepted.fee_gain_sat());
         }

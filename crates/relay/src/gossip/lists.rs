@@ -2,17 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use ferro_chain::OutPoint;
+use ferro_chain::{OutPoint, prefetch};
 use ferro_pool::{Chunk, ChunkCursor, Pool};
 use ferro_wire::Moment;
 use ferro_wire::gossip::{MAX_ITEMS, Magnitude, Offer, Sketch, sat_per_kvb};
 
 use super::context::Common;
+use super::effort::LISTING;
 use super::feed::RIPE;
 use super::inventory::Inventory;
 use super::neighbour::Neighbour;
 use super::packing::{Listing, bytes_at, is_relayable};
-use super::sketching::{Difference, Sketcher, magnitude_of};
+use super::sketching::{Sketcher, magnitude_of, start_of};
 
 /// What listing one transaction is charged, so that a peer cannot have us walk the pool for ever.
 const LISTING_COST_BYTES: u64 = 64;
@@ -32,6 +33,8 @@ pub(super) struct List<'a> {
     cost_bytes: u64,
     /// The chunks that were named to compare them with a sketch, which that cost leaves out.
     pub(super) named: u64,
+    /// Those that the sketch did not rule out.
+    looked_at: u64,
 }
 
 impl<'a> List<'a> {
@@ -50,6 +53,7 @@ impl<'a> List<'a> {
             offers: Vec::new(),
             cost_bytes: LISTING_COST_BYTES,
             named: 0,
+            looked_at: 0,
         }
     }
 
@@ -61,33 +65,37 @@ impl<'a> List<'a> {
         sketch: &Sketch,
     ) -> Option<(ChunkCursor, Magnitude)> {
         self.cost_bytes += (sketch.cell_count() * size_of::<u64>()) as u64;
-        let mut difference: Option<Difference<'_>> = None;
-        for chunk in self.pool.chunks_after(cursor) {
-            let (magnitude, before) = (magnitude_of(&chunk), self.offers.len());
-            if sat_per_kvb(chunk.feerate()) < self.neighbour.floor_sat_per_kvb
-                || !is_relayable(chunk.feerate(), self.pool)
-            {
-                break;
-            }
+        let (pool, salt, mut batch) = (self.pool, self.neighbour.our_salt, Vec::new());
+        while let Some(first) = pool.chunks_after(cursor).next().filter(|it| self.pays(it)) {
+            let magnitude = magnitude_of(&first);
             if magnitude < sketch.bottom {
                 return Some((cursor, magnitude));
             }
-            difference.take_if(|range| range.magnitude != magnitude);
-            let difference = difference.get_or_insert_with(|| {
-                let salt = self.neighbour.our_salt;
-                let range = self.sketcher.compare((sketch, magnitude), salt, self.pool);
-                self.named += range.named as u64;
-                range
-            });
-            self.named += 1;
-            if difference.includes(chunk) && !self.is_on_its_way(chunk) {
-                self.add_chunk(chunk);
+            let (mut lacking, named) =
+                self.sketcher.compare((sketch, magnitude), cursor, salt, pool);
+            self.named += named as u64;
+            loop {
+                batch.extend(lacking.by_ref().take(prefetch::BATCH));
+                if batch.is_empty() {
+                    break;
+                }
+                pool.prefetch_entries(batch.iter().flat_map(Chunk::keys));
+                for chunk in batch.drain(..) {
+                    let before = self.offers.len();
+                    if !self.pays(&chunk) {
+                        return None;
+                    } else if !self.is_on_its_way(chunk) {
+                        self.add_chunk(chunk);
+                    }
+                    self.looked_at += 1;
+                    if self.offers.len() > limit || self.cost_bytes > LIST_BYTES {
+                        self.offers.truncate(before);
+                        return Some((cursor, magnitude));
+                    }
+                    cursor = chunk.cursor();
+                }
             }
-            if self.offers.len() > limit || self.cost_bytes > LIST_BYTES {
-                self.offers.truncate(before);
-                return Some((cursor, magnitude));
-            }
-            cursor = chunk.cursor();
+            cursor = start_of(Magnitude(magnitude.0.checked_sub(1)?)).max(first.cursor());
         }
         None
     }
@@ -115,7 +123,18 @@ impl<'a> List<'a> {
 
     /// What it is charged in all.
     pub(super) fn charge_bytes(&self) -> u64 {
-        self.cost_bytes + self.named * NAMING_COST_BYTES
+        self.cost_bytes + (self.named + self.looked_at) * NAMING_COST_BYTES
+    }
+
+    /// The [effort](super::effort) that its page has taken.
+    pub(super) fn effort(&self) -> u64 {
+        self.named + self.looked_at * LISTING
+    }
+
+    /// Whether a chunk pays enough to be offered to the neighbour.
+    fn pays(&self, chunk: &Chunk<'_>) -> bool {
+        sat_per_kvb(chunk.feerate()) >= self.neighbour.floor_sat_per_kvb
+            && is_relayable(chunk.feerate(), self.pool)
     }
 
     /// Whether the neighbour's feed is about to bring a chunk. If that fails to, an audit or an offer follows.

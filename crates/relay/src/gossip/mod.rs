@@ -8,7 +8,7 @@
 //! | `announcer` | Offers what the pool accepted, in eight bytes each, in batches and at a bounded rate. |
 //! | `downloads` | Asks one peer for each offer (`fetching`), within that peer's `window`, and hands the answer to the intake. |
 //! | `serving` | Answers requests, in metered slices. A transaction goes with the ancestors that the peer lacks. |
-//! | `sync` | Finds whatever was missed, by sending the neighbours sketches of the pool (`sketching`). |
+//! | `sync` | Finds whatever was missed, by sending the neighbours sketches of the pool (`sketching`), within its `effort`. |
 //! | `routes` | Finds the neighbours that lead to a builder, for carriers. |
 //!
 //! Gossip *hurries* while the node cannot count on the builders' receipts, or most of its outbound peers withhold.
@@ -23,6 +23,7 @@ mod allowance;
 mod announcer;
 mod context;
 mod downloads;
+mod effort;
 mod feed;
 mod fetching;
 mod inventory;
@@ -61,6 +62,7 @@ use self::announcer::Announcer;
 use self::context::Common;
 pub use self::context::{Context, Roots};
 use self::downloads::Downloads;
+use self::effort::{Condition, Effort};
 use self::feed::Feed;
 pub use self::feed::FeedStatus;
 use self::inventory::{Hidden, Inventory};
@@ -70,8 +72,8 @@ use self::routes::{Route, Routes};
 use self::serving::{PackageRequest, PageRequest, Serving};
 pub use self::settings::Settings;
 use self::sketching::Sketcher;
-pub use self::stats::{GossipStats, PeerStats};
-use self::sync::PoolSync;
+pub use self::stats::{GossipStats, PassCause, PeerStats};
+use self::sync::{Occupation, PoolSync};
 use self::ticker::Ticker;
 use self::wants::Source;
 use crate::intake::{Outcome, Verdict};
@@ -91,6 +93,7 @@ const MESSAGE_COST_BYTES: u64 = 64;
 
 /// One node's gossip.
 pub struct Gossip {
+    is_builder: bool,
     common: Common,
     announcer: Announcer,
     feed: Feed,
@@ -117,6 +120,7 @@ impl Gossip {
                 neighbours: BTreeMap::new(),
                 inventory: Inventory::new(rng.random(), now),
                 sketcher: Sketcher::default(),
+                effort: Effort::new(now),
                 stats: GossipStats::default(),
             },
             announcer: Announcer::new(is_builder, now),
@@ -126,6 +130,7 @@ impl Gossip {
             sync: PoolSync::new(now),
             routes: Routes::new(is_builder),
             unasked: Allowances::new(UNASKED, now),
+            is_builder,
             last_bit: 1,
             rng,
         }
@@ -194,7 +199,10 @@ impl Gossip {
             if self.feed.is_in_use() {
                 self.pass_on_verdicts(link, verdicts, cx);
             }
+            let finds = self.common.stats.listed_finds;
             self.downloads.fetcher(link, &mut self.common, cx).handle_verdicts(verdicts);
+            let Common { effort, neighbours, stats, .. } = &mut self.common;
+            effort.asking.earn(&neighbours[&link], stats.listed_finds - finds);
             self.end_slice(cx);
             self.ticker.wake(cx.clock.now);
         }
@@ -226,7 +234,7 @@ impl Gossip {
     pub fn handle_adopted(&mut self, links: &[LinkId], now: Moment) {
         self.common.inventory.refusals.doubt_all();
         for &link in links.iter().filter(|link| self.common.neighbours.contains_key(link)) {
-            self.sync.note_missed(link, now);
+            self.sync.note_missed(link, PassCause::Branch, now);
         }
         self.ticker.wake(now);
     }
@@ -336,7 +344,7 @@ impl Gossip {
         match (neighbour.their_salt, message) {
             (None, GossipMessage::Open(salt)) => {
                 neighbour.their_salt = Some(salt);
-                self.sync.send_sketch(link, common, cx);
+                self.sync.handle_open(link, common, cx);
             }
             (None, _) | (Some(_), GossipMessage::Open(_)) => return Err("gossip must open once"),
             (_, GossipMessage::Floor { sat_per_kvb }) => {
@@ -357,7 +365,9 @@ impl Gossip {
             (_, GossipMessage::Invite(bytes)) => {
                 self.announcer.handle_invitation(link, bytes.value())
             }
-            (_, GossipMessage::Push(_)) if !cx.is_ready => self.sync.note_missed(link, now),
+            (_, GossipMessage::Push(_)) if !cx.is_ready => {
+                self.sync.note_missed(link, PassCause::Absence, now)
+            }
             (_, GossipMessage::Push(packages)) => {
                 self.downloads.fetcher(link, common, cx).handle_pushes(packages)?
             }
@@ -370,7 +380,8 @@ impl Gossip {
                 self.serving.request_packages(link, [request], common, cx);
             }
             (_, GossipMessage::SyncPool { start, limit, height, sketch }) => {
-                self.serving.request_page(link, PageRequest { start, limit, height, sketch });
+                self.serving
+                    .request_page(link, PageRequest { start, limit, height, sketch, at: now });
             }
             (_, GossipMessage::Vacant(coins)) => {
                 if self.routes.is_ahead(link, common) {
@@ -395,8 +406,10 @@ impl Gossip {
         let least = refill::least_in_next_block(cx.pool);
         let now = cx.clock.now;
         let gap = sync::routine_gap(self.feed.is_fed(), &mut self.rng);
-        let took = self.sync.handle_page(link, (end, least), &self.common, gap, now)?;
-        self.downloads.fetcher(link, &mut self.common, cx).supplier.window.hear_page(took, now);
+        let page = (end, offers.len() as u64, least);
+        if let Some(took) = self.sync.handle_page(link, page, &mut self.common, gap, now)? {
+            self.downloads.fetcher(link, &mut self.common, cx).supplier.window.hear_page(took, now);
+        }
         self.take_offers(link, offers, Source::Sync, cx);
         Ok(())
     }
@@ -412,7 +425,7 @@ impl Gossip {
         if cx.is_ready {
             self.downloads.fetcher(link, &mut self.common, cx).handle_offers(offers, source);
         } else {
-            self.sync.note_missed(link, cx.clock.now);
+            self.sync.note_missed(link, PassCause::Absence, cx.clock.now);
         }
     }
 
@@ -440,7 +453,7 @@ impl Gossip {
         let (period, now) = (self.ticker.period, cx.clock.now);
         let late_by = now - self.ticker.next;
         for link in self.downloads.tick((period, late_by), &self.feed, &mut self.common, cx) {
-            self.sync.note_missed(link, now);
+            self.sync.note_missed(link, PassCause::Dropped, now);
         }
         let is_besieged = self.downloads.is_besieged && self.downloads.is_hurried();
         if !std::mem::replace(&mut self.announcer.is_besieged, is_besieged) && is_besieged {
@@ -451,9 +464,8 @@ impl Gossip {
         self.announcer.tick(self.downloads.is_hurried(), &mut self.common, cx);
         let feed_due = self.tick_feed(late_by, cx);
         let is_feeding = is_holding || self.is_feed_busy();
+        self.tick_sync(cx);
         let (common, downloads) = (&mut self.common, &self.downloads);
-        let has_queue = |link| downloads.has_queue(link);
-        self.sync.tick((has_queue, downloads.is_fetching_listed()), common, cx);
         let measure = |link| (self.sync.round_trip(link), downloads.is_prompt(link, now));
         self.routes.choose(measure, common, cx.outbox);
         common.inventory.age(now);
@@ -469,6 +481,22 @@ impl Gossip {
             || !common.inventory.hidden.is_empty();
         self.ticker.rest(is_busy, now);
         self.ticker.wake_by(feed_due, now);
+    }
+
+    fn tick_sync(&mut self, cx: &mut Context<'_>) {
+        let (downloads, upstream, now) =
+            (&self.downloads, self.feed_status().upstream, cx.clock.now);
+        if !self.is_builder {
+            let (is_behind, is_besieged) = (downloads.is_behind(now), downloads.is_besieged);
+            let condition = Condition { has_upstream: upstream.is_some(), is_behind, is_besieged };
+            self.common.effort.review(condition, now);
+        }
+        let occupation = Occupation {
+            upstream,
+            is_fetching: downloads.is_fetching_listed(),
+            is_trailing: self.feed.is_behind(now) || cx.is_connecting,
+        };
+        self.sync.tick(|link| downloads.has_queue(link), occupation, &mut self.common, cx);
     }
 
     #[cfg(test)]

@@ -11,13 +11,14 @@ use std::collections::{BTreeMap, VecDeque};
 use ferro_chain::{OutPoint, prefetch};
 use ferro_pool::{ChunkCursor, MAX_VACANCIES, Pool};
 use ferro_wire::gossip::{
-    GossipMessage, MAX_ITEMS, MAX_PAGE_OFFERS, Package, PageEnd, PageStart, Scope, ShortId, Sketch,
-    bytes_of, sat_per_kvb,
+    GossipMessage, MAX_ITEMS, MAX_PAGE_OFFERS, Magnitude, Package, PageEnd, PageStart, Scope,
+    ShortId, Sketch, bytes_of, sat_per_kvb,
 };
 use ferro_wire::{LinkId, Moment};
 
 use super::allowance::{Allowances, Rates};
 use super::context::{Common, Context};
+use super::effort::URGENT_AFTER;
 use super::inventory::{Inventory, find_pooled};
 use super::lists::List;
 use super::neighbour::Neighbour;
@@ -63,6 +64,7 @@ pub(super) struct PageRequest {
     pub(super) limit: u16,
     pub(super) height: u32,
     pub(super) sketch: Sketch,
+    pub(super) at: Moment,
 }
 
 pub(super) struct Serving {
@@ -181,15 +183,26 @@ impl Serving {
         if budget.left(now) == 0 {
             return;
         }
-        let mut list = List::new(&common.neighbours[&link], common, cx.pool, now);
+        let neighbour = &common.neighbours[&link];
+        let mut list = List::new(neighbour, common, cx.pool, now);
         let paid_bytes = list.add_spenders(&mut client.coins);
         if !list.offers.is_empty() {
             let offers = std::mem::take(&mut list.offers);
             cx.outbox.send(link, GossipMessage::Announce { again: true, offers });
         }
-        if let Some(PageRequest { start, limit, height, sketch }) = client.page.take() {
+        let is_level = |height| height == cx.view.tip().height || cx.forks.is_ruled_out(link);
+        // A builder is never kept waiting, nor a probe. A routine page is short.
+        let is_due = |page: &mut PageRequest| {
+            let is_urgent = page.limit < MAX_PAGE_OFFERS || now >= page.at + URGENT_AFTER;
+            neighbour.peer.is_builder
+                || page.sketch.bottom == Magnitude::MAX && page.sketch.ranges.is_empty()
+                || !is_level(page.height)
+                || common.effort.answering.allows(neighbour, is_urgent, now)
+        };
+        if let Some(PageRequest { start, limit, height, sketch, .. }) = client.page.take_if(is_due)
+        {
             let mut end = PageEnd::OtherTip;
-            if height == cx.view.tip().height || cx.forks.is_ruled_out(link) {
+            if is_level(height) {
                 let top = start_of(sketch.top);
                 let from = if start == PageStart::Next { client.cursor.max(top) } else { top };
                 let next = list.add_page(from, limit.min(MAX_PAGE_OFFERS).into(), &sketch);
@@ -202,7 +215,11 @@ impl Serving {
                 .send(link, GossipMessage::Page { end, offers: std::mem::take(&mut list.offers) });
         }
         budget.spend(list.charge_bytes(), now);
-        common.stats.chunks_named += list.named;
+        let (named, effort) = (list.named, list.effort());
+        common.stats.chunks_named += named;
+        if !neighbour.peer.is_builder {
+            common.effort.answering.spend(neighbour, effort, now);
+        }
         common.neighbours.entry(link).and_modify(|neighbour| neighbour.credit_bytes += paid_bytes);
     }
 
@@ -234,6 +251,9 @@ impl Serving {
                     break;
                 }
                 package.clear();
+            }
+            if matches!(request, PackageRequest::Fetch { whole_chunk: true, .. }) {
+                common.effort.answering.earn(neighbour, u64::from(!package.is_empty()));
             }
             slice_bytes += bytes;
             client.queued_ids -= request.ids();

@@ -27,16 +27,6 @@ pub(super) struct Sketcher {
     digests: Vec<u64>,
 }
 
-/// A neighbour's cells of one magnitude, with our own chunks taken out.
-pub(super) struct Difference<'a> {
-    pub(super) magnitude: Magnitude,
-    /// How many of our chunks were named for it.
-    pub(super) named: usize,
-    cells: Vec<u64>,
-    sketcher: &'a Sketcher,
-    salt: Salt,
-}
-
 impl Sketcher {
     pub(super) fn handle_pool_change(&mut self, change: &Change) {
         if let Change::Added { key, tx, .. } = change {
@@ -63,14 +53,13 @@ impl Sketcher {
         pool: &Pool,
     ) -> (Sketch, usize) {
         let mut chunks = pool.chunks_after(start_of(top)).peekable();
-        let (mut sketch, mut names, mut named) = (Sketch { top, ..Sketch::EMPTY }, Vec::new(), 0);
+        let (mut sketch, mut named) = (Sketch { top, ..Sketch::EMPTY }, 0);
         while let Some(magnitude) = chunks.peek().map(magnitude_of) {
             let is_first = sketch.ranges.is_empty();
             let room = if is_first { usize::MAX } else { most_chunks.saturating_sub(named) };
             let range =
                 std::iter::from_fn(|| chunks.next_if(|next| magnitude_of(next) == magnitude));
-            names.clear();
-            names.extend(range.take(room).map(|chunk| self.name(chunk, salt)));
+            let names = self.names(range.take(room), salt);
             named += names.len();
             if names.len() == room {
                 sketch.bottom = Magnitude(magnitude.0 + 1);
@@ -83,45 +72,51 @@ impl Sketcher {
         (sketch, named)
     }
 
-    pub(super) fn compare(
+    /// Our chunks of one magnitude, behind `cursor`, that a neighbour may lack. Also returns how many it has named.
+    pub(super) fn compare<'a>(
         &self,
         (theirs, magnitude): (&Sketch, Magnitude),
+        cursor: ChunkCursor,
         salt: Salt,
-        pool: &Pool,
-    ) -> Difference<'_> {
+        pool: &'a Pool,
+    ) -> (impl Iterator<Item = Chunk<'a>> + use<'a>, usize) {
+        let ours = move |cursor| {
+            pool.chunks_after(cursor).take_while(move |chunk| magnitude_of(chunk) == magnitude)
+        };
         let range = theirs.ranges.iter().find(|(other, _)| *other == magnitude);
         let mut cells = range.map_or_else(Vec::new, |(_, cells)| cells.clone());
-        let (hopeless, mut named) = (HOPELESS_PER_CELL * cells.len(), 0);
-        let ours = pool.chunks_after(start_of(magnitude));
-        for chunk in ours.take_while(|chunk| magnitude_of(chunk) == magnitude).take(hopeless) {
-            toggle(&mut cells, self.name(chunk, salt));
-            named += 1;
-        }
-        if named == hopeless {
-            cells.clear();
-        }
-        Difference { magnitude, named, cells, sketcher: self, salt }
+        let hopeless = HOPELESS_PER_CELL * cells.len();
+        let names = self.names(ours(start_of(magnitude)).take(hopeless), salt);
+        let (named, is_hopeless) = (names.len(), names.len() == hopeless);
+        names.iter().for_each(|name| toggle(&mut cells, *name));
+        // A cell that names one chunk of theirs shows none of ours to be lacking.
+        let is_lone = Vec::from_iter(cells.iter().map(|cell| *cell == with_checksum(*cell)));
+        let may_lack = move |(at, chunk): &(usize, Chunk<'_>)| {
+            is_hopeless || {
+                let place = place(names[*at], &cells);
+                let differs = cells[place] == names[*at] || cells[place] != 0 && !is_lone[place];
+                differs && chunk.cursor() > cursor
+            }
+        };
+        let chunks = ours(if is_hopeless { cursor } else { start_of(magnitude) });
+        (chunks.enumerate().filter(may_lack).map(|(_, chunk)| chunk), named)
     }
 
-    fn name(&self, chunk: Chunk<'_>, salt: Salt) -> u64 {
-        let digests = chunk
-            .indices()
-            .filter_map(|index| self.digests.get(index))
-            .filter(|digest| **digest != 0);
-        let salted = digests.map(|digest| xxh3_64_with_seed(&digest.to_le_bytes(), salt.0));
-        salted.reduce(u64::wrapping_add).map_or(0, with_checksum)
-    }
-}
-
-impl Difference<'_> {
-    /// Whether the neighbour may lack this chunk of ours.
-    pub(super) fn includes(&self, chunk: Chunk<'_>) -> bool {
-        if self.cells.is_empty() {
-            return true;
+    /// Each digest is a cache miss, so they are read in a loop that does nothing else.
+    fn names<'a>(&self, chunks: impl Iterator<Item = Chunk<'a>>, salt: Salt) -> Vec<u64> {
+        let (mut members, mut counts) = (Vec::new(), Vec::new());
+        for chunk in chunks {
+            chunk.indices().for_each(|index| members.push(index as u64));
+            counts.push(chunk.tx_count());
         }
-        let name = self.sketcher.name(chunk, self.salt);
-        let cell = self.cells[place(name, &self.cells)];
-        cell == name || cell != 0 && cell != with_checksum(cell)
+        members.iter_mut().for_each(|member| *member = self.digest(*member as usize));
+        let mut digests = members.into_iter();
+        let name = |count| {
+            let shown = digests.by_ref().take(count).filter(|digest| *digest != 0);
+            let salted = shown.map(|digest| xxh3_64_with_seed(&digest.to_le_bytes(), salt.0));
+            salted.reduce(u64::wrapping_add).map_or(0, with_checksum)
+        };
+        counts.into_iter().map(name).collect()
     }
 }
 

@@ -9,6 +9,12 @@ pub struct GossipStats {
     pub offers: u64,
     /// Chunks that pool sync has named, for its own sketches and to compare the neighbours'.
     pub chunks_named: u64,
+    /// The offers that its pages have brought, and the packages from those that the pool accepted.
+    pub listed_offers: u64,
+    /// See [`listed_offers`](Self::listed_offers).
+    pub listed_finds: u64,
+    /// Its passes through a neighbour's pool, by [`PassCause`].
+    pub passes: [u64; PassCause::NAMES.len()],
     /// Ticks at which gossip was in a hurry.
     pub hurried_ticks: u64,
     /// Transactions received.
@@ -29,6 +35,31 @@ pub struct GossipStats {
     pub audit_finds: u64,
     /// Times that the node left its upstream, by reason.
     pub partings: BTreeMap<&'static str, u64>,
+}
+
+/// Why a neighbour's pool is gone through.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PassCause {
+    /// The link is new.
+    Link,
+    /// We had no room for its offers, audits or batches.
+    Dropped,
+    /// They came while we were not ready, or this builder has been away.
+    Absence,
+    /// One of us has left a branch, or pooled one.
+    Branch,
+    /// Our floor has fallen.
+    Floor,
+    /// More coins have become cheaper to spend than a question can name.
+    Vacancies,
+    /// A siege has begun.
+    Siege,
+}
+
+impl PassCause {
+    /// Each one's name is at its own number.
+    pub const NAMES: [&str; 7] =
+        ["link", "dropped", "absence", "branch", "floor", "vacancies", "siege"];
 }
 
 /// What one peer has brought, and cost.

@@ -7,6 +7,9 @@
 //! of the pool and of a part further down. That heals restarts, partitions and overflow without anyone having to
 //! notice them.
 //!
+//! Nothing is sketched for a peer that was last at another height. It is *probed* with empty requests until it has ours.
+//! A relay with a feed, or with no time, makes its passes as its [effort](super::effort) allows, its upstream's first.
+//!
 //! After a partition the ten seconds depend on a pass, so it does not wait for a peer that is still fetching our
 //! newest block.
 //!
@@ -19,12 +22,14 @@ use std::time::Duration;
 use bitcoin::hashes::Hash;
 use ferro_chain::BlockHash;
 use ferro_linearize::FeeRate;
-use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude, PageEnd, PageStart};
+use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude, PageEnd, PageStart, Sketch};
 use ferro_wire::{LinkId, Moment};
 use rand::Rng;
 
 use super::context::{Common, Context};
+use super::effort::{LOOKING_UP, URGENT_AFTER};
 use super::inventory::TIP_SETTLES;
+use super::stats::PassCause;
 use crate::budget::Budget;
 
 /// The least time from one request of a pass to the next.
@@ -71,11 +76,22 @@ pub(super) struct PoolSync {
     due: VecDeque<LinkId>,
 }
 
+/// What else the node is doing, at a tick.
+#[derive(Clone, Copy)]
+pub(super) struct Occupation {
+    pub(super) upstream: Option<LinkId>,
+    /// Some page has more on it than can be fetched at once.
+    pub(super) is_fetching: bool,
+    /// Batches or a block wait for the pool, which would seem to lack all that they are about to bring.
+    pub(super) is_trailing: bool,
+}
+
 /// How far we are with one neighbour's pool.
 struct Progress {
-    /// When to ask for more, and when we last did.
+    /// When to ask for more, when we last did, and when last with a sketch.
     due: Moment,
     asked: Moment,
+    sketched: Moment,
     owed: Option<PageStart>,
     /// Where the next page starts.
     next: Magnitude,
@@ -91,6 +107,14 @@ struct Progress {
     is_running: bool,
     /// A pass must start here, once any that is under way has ended.
     wanted: Option<Magnitude>,
+    /// Why, until that has been counted.
+    cause: Option<PassCause>,
+    /// No pass has reached the end of its pool yet.
+    is_unread: bool,
+    /// Its last answer showed it at our height.
+    is_level: bool,
+    /// What it owes is the answer to a probe.
+    is_probed: bool,
     /// The next page is the top of the pool, whatever else is under way.
     peeks_next: bool,
     /// The branches that the peer has pooled and we are still fetching, and when we give up on each.
@@ -119,6 +143,17 @@ impl Progress {
         (start, if self.is_running { FULL_PAGE } else { routine })
     }
 
+    fn want(&mut self, top: Magnitude, cause: PassCause) {
+        if self.wanted < Some(top) {
+            (self.wanted, self.cause) = (Some(top), Some(cause));
+        }
+    }
+
+    /// Whether the next request only asks for its height.
+    fn needs_probe(&self) -> bool {
+        !self.is_level && self.is_pressing()
+    }
+
     fn wants_whole_pass(&self) -> bool {
         self.wanted == Some(Magnitude::MAX)
     }
@@ -142,6 +177,7 @@ impl PoolSync {
         let progress = Progress {
             due: now,
             asked: now,
+            sketched: now,
             owed: None,
             next: Magnitude::MAX,
             looks_back: false,
@@ -150,6 +186,10 @@ impl PoolSync {
             listed_at: Moment::START,
             is_running: false,
             wanted: Some(Magnitude::MAX),
+            cause: Some(PassCause::Link),
+            is_unread: true,
+            is_level: true,
+            is_probed: false,
             peeks_next: false,
             awaited_branches: Vec::new(),
         };
@@ -183,7 +223,8 @@ impl PoolSync {
         self.stale_before = now;
         for peer in self.peers.values_mut() {
             (peer.best_due, peer.due) = (Moment::NEVER, now);
-            (peer.is_running, peer.wanted) = (false, Some(Magnitude::MAX));
+            peer.is_running = false;
+            peer.want(Magnitude::MAX, PassCause::Absence);
         }
     }
 
@@ -197,7 +238,7 @@ impl PoolSync {
     /// Our floor has fallen from `former`, and the neighbours have been told.
     pub(super) fn ask_for_refills(&mut self, former: FeeRate, now: Moment) {
         for peer in self.peers.values_mut() {
-            peer.wanted = peer.wanted.max(Some(Magnitude::of_feerate(former)));
+            peer.want(Magnitude::of_feerate(former), PassCause::Floor);
             peer.due = peer.due.min(now.max(peer.asked + FULL_PAGE_GAP));
         }
     }
@@ -208,10 +249,10 @@ impl PoolSync {
 
     /// We may lack something, anywhere in the peer's pool. The best of it must not wait for a
     /// sync that is already far down.
-    pub(super) fn note_missed(&mut self, link: LinkId, now: Moment) {
+    pub(super) fn note_missed(&mut self, link: LinkId, cause: PassCause, now: Moment) {
         let peer = self.progress(link);
         peer.peeks_next |= peer.is_running && !peer.wants_whole_pass();
-        peer.wanted = Some(Magnitude::MAX);
+        peer.want(Magnitude::MAX, cause);
         peer.due = peer.due.min(now + FULL_PAGE_GAP);
     }
 
@@ -227,7 +268,9 @@ impl PoolSync {
         if self.height < former {
             self.recovered_height = self.recovered_height.max(former + 1);
         } else if former < self.recovered_height {
-            self.links().into_iter().for_each(|link| self.note_missed(link, cx.clock.now));
+            for link in self.links() {
+                self.note_missed(link, PassCause::Branch, cx.clock.now);
+            }
         }
         self.tips.truncate(REMEMBERED_TIPS - 1);
         self.tips.push_front(digest(cx.view.tip().hash));
@@ -252,7 +295,7 @@ impl PoolSync {
         }
         let awaited = &mut self.progress(link).awaited_branches;
         if !is_among(cx.forks.awaited_tips()) || cx.clock.now >= until {
-            self.note_missed(link, cx.clock.now);
+            self.note_missed(link, PassCause::Branch, cx.clock.now);
         } else if awaited.iter().all(|(other, _)| *other != tip) {
             awaited.push((tip, until));
         }
@@ -262,24 +305,48 @@ impl PoolSync {
     /// goes first. Every neighbour would list what we lack, so while listed offers are being fetched, only one is.
     pub(super) fn tick(
         &mut self,
-        (has_queue, is_fetching): (impl Fn(LinkId) -> bool, bool),
+        has_queue: impl Fn(LinkId) -> bool,
+        occupation: Occupation,
         common: &mut Common,
         cx: &mut Context<'_>,
     ) {
         self.ask_about_vacancies(common, cx);
-        let mut due = Vec::new();
+        let (effort, now) = (&common.effort.asking, cx.clock.now);
+        let (mut probes, mut due) = (VecDeque::new(), Vec::new());
         for (&link, neighbour) in &common.neighbours {
             for branch in std::mem::take(&mut self.progress(link).awaited_branches) {
                 self.check_branch(link, branch, cx);
             }
             let (peer, is_open) = (&self.peers[&link], neighbour.their_salt.is_some());
-            if peer.owed.is_none() && peer.due <= cx.clock.now && is_open && !has_queue(link) {
-                due.push((peer.asked + STRANGERS_WAIT * neighbour.is_stranger().into(), link));
+            if peer.owed.is_some() || peer.due > now || !is_open || has_queue(link) {
+                continue;
+            }
+            let is_urgent = peer.is_unread
+                || occupation.upstream == Some(link)
+                || now >= peer.sketched + URGENT_AFTER;
+            if peer.needs_probe() {
+                probes.push_back(link);
+            } else if effort.allows(neighbour, is_urgent, now) {
+                due.push((peer.sketched + STRANGERS_WAIT * neighbour.is_stranger().into(), link));
             }
         }
         due.sort_unstable();
-        due.truncate(if is_fetching { 1 } else { usize::MAX });
-        self.due = due.into_iter().map(|(_, link)| link).collect();
+        due.truncate(match effort.is_sparing() {
+            true => usize::from(!occupation.is_trailing),
+            false if occupation.is_fetching => 1,
+            false => usize::MAX,
+        });
+        self.due = probes;
+        self.due.extend(due.into_iter().map(|(_, link)| link));
+    }
+
+    /// A link has been opened. While sketches are scarce, the peer must answer a probe before it costs one.
+    pub(super) fn handle_open(&mut self, link: LinkId, common: &mut Common, cx: &mut Context<'_>) {
+        let is_scarce = self.budget.left(cx.clock.now) < SKETCHED_CHUNKS.1 - SKETCHED_CHUNKS.1 / 8;
+        let is_stranger = common.neighbours[&link].is_stranger();
+        self.progress(link).is_level =
+            !(common.effort.asking.is_sparing() || is_scarce && is_stranger);
+        self.send_sketch(link, common, cx);
     }
 
     pub(super) fn has_sketches_due(&self) -> bool {
@@ -292,39 +359,56 @@ impl PoolSync {
         }
     }
 
-    /// Asks for a page, if the budget allows.
-    pub(super) fn send_sketch(&mut self, link: LinkId, common: &mut Common, cx: &mut Context<'_>) {
-        let now = cx.clock.now;
-        if !cx.is_ready || self.budget.left(now) == 0 {
+    /// Asks for a page if the budget allows, or probes.
+    fn send_sketch(&mut self, link: LinkId, common: &mut Common, cx: &mut Context<'_>) {
+        let (now, is_spent) = (cx.clock.now, self.budget.left(cx.clock.now) == 0);
+        let peer = self.progress(link);
+        if !cx.is_ready || is_spent && !peer.needs_probe() {
             return self.due.clear();
         }
-        let peer = self.progress(link);
-        let (start, (most_chunks, limit)) = peer.start_page();
-        peer.asked = now;
-        peer.looks_back &= peer.is_running && may_look_back(common, now);
+        (peer.asked, peer.is_probed) = (now, peer.needs_probe());
+        peer.looks_back &= peer.is_pressing() && may_look_back(common, now);
         let height = cx.view.tip().height.saturating_sub(peer.looks_back.into());
         let height = cx.forks.height_of(link).unwrap_or(height);
+        if peer.is_probed {
+            let (start, sketch) =
+                (PageStart::Peek, Sketch { bottom: Magnitude::MAX, ..Sketch::EMPTY });
+            peer.owed = Some(start);
+            return cx
+                .outbox
+                .send(link, GossipMessage::SyncPool { start, limit: 0, height, sketch });
+        }
+        let (start, (most_chunks, limit)) = peer.start_page();
+        peer.sketched = now;
+        if let Some(cause) = peer.cause.take_if(|_| start == PageStart::Top) {
+            common.stats.passes[cause as usize] += 1;
+        }
         let top = if start == PageStart::Peek { Magnitude::MAX } else { peer.next };
-        let salt = common.neighbours[&link].salt();
-        let (sketch, named) = common.sketcher.sketch((top, most_chunks), salt, cx.pool);
+        let neighbour = &common.neighbours[&link];
+        let (sketch, named) = common.sketcher.sketch((top, most_chunks), neighbour.salt(), cx.pool);
         cx.outbox.send(link, GossipMessage::SyncPool { start, limit, height, sketch });
         common.stats.chunks_named += named as u64;
+        common.effort.asking.spend(neighbour, named as u64, now);
         self.budget.spend(named as u64, now);
     }
 
-    /// Returns how long a page has taken. Its offers are the caller's to pursue. Nothing under `least` can be in the next block.
+    /// Takes a page with so many offers, which are the caller's to pursue. Nothing under `least` can be in the next block.
+    /// Returns how long it has taken, unless the peer may have put it off.
     pub(super) fn handle_page(
         &mut self,
         link: LinkId,
-        (end, least): (PageEnd, Magnitude),
-        common: &Common,
+        (end, offers, least): (PageEnd, u64, Magnitude),
+        common: &mut Common,
         routine_gap: Duration,
         now: Moment,
-    ) -> Result<Duration, &'static str> {
+    ) -> Result<Option<Duration>, &'static str> {
         let (stale_before, peer) = (self.stale_before, self.progress(link));
         let start = peer.owed.take().ok_or("a page that was not asked for")?;
-        let took = now - peer.asked;
+        let (took, is_of_pass) = (now - peer.asked, peer.is_running && !peer.is_probed);
         peer.round_trip = Some(peer.round_trip.map_or(took, |best| best.min(took)));
+        peer.is_level = end != PageEnd::OtherTip;
+        common.stats.listed_offers += offers;
+        common.effort.asking.spend(&common.neighbours[&link], offers * LOOKING_UP, now);
         let is_fresh = end != PageEnd::OtherTip && peer.asked >= stale_before;
         if is_fresh && start != PageStart::Peek && peer.best_due == Moment::NEVER {
             peer.listed_at = now;
@@ -336,12 +420,15 @@ impl PoolSync {
             }
         }
         match (start, end) {
+            _ if peer.is_probed => {}
             (PageStart::Top, PageEnd::OtherTip) => {
                 (peer.is_running, peer.wanted) = (false, peer.wanted.max(Some(peer.next)));
             }
             (PageStart::Peek, PageEnd::OtherTip) => peer.peeks_next = true,
             (PageStart::Peek, _) | (_, PageEnd::OtherTip) => {}
-            (_, PageEnd::Last) => (peer.is_running, peer.next) = (false, Magnitude::MAX),
+            (_, PageEnd::Last) => {
+                (peer.is_running, peer.is_unread, peer.next) = (false, false, Magnitude::MAX);
+            }
             (_, PageEnd::More(next)) => peer.next = next,
         }
         // Just after a block, the peer is at our height or the one below. We try them by turns.
@@ -349,9 +436,11 @@ impl PoolSync {
         peer.due = match end {
             _ if !peer.is_pressing() => now + routine_gap,
             PageEnd::OtherTip if !may_look_back(common, now) => now + OTHER_TIP_GAP,
+            PageEnd::OtherTip => peer.asked + FULL_PAGE_GAP,
+            _ if peer.is_probed => now,
             _ => peer.asked + FULL_PAGE_GAP,
         };
-        Ok(took)
+        Ok(Some(took).filter(|_| !is_of_pass || !common.effort.asking.is_sparing()))
     }
 
     fn links(&self) -> Vec<LinkId> {
@@ -383,7 +472,7 @@ impl PoolSync {
                 cx.outbox.send(link, GossipMessage::Vacant(vacancies.coins.clone()));
             }
             if vacancies.is_partial {
-                self.note_missed(link, now);
+                self.note_missed(link, PassCause::Vacancies, now);
             }
         }
     }

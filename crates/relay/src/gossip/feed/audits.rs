@@ -17,7 +17,7 @@ use super::backlog::Backlog;
 use crate::gossip::neighbour::Neighbour;
 use crate::gossip::packing::Listing;
 use crate::gossip::wants::Source;
-use crate::gossip::{Context, Gossip};
+use crate::gossip::{Context, Gossip, PassCause};
 
 /// By this age, every sound feed has brought a transaction.
 pub(in crate::gossip) const RIPE: Duration = Duration::from_secs(3);
@@ -138,7 +138,7 @@ impl Gossip {
         }
         let is_fed = self.feed.is_fed();
         for link in self.feed.members.keys().filter(|_| is_fed) {
-            self.sync.note_missed(*link, cx.clock.now);
+            self.sync.note_missed(*link, PassCause::Siege, cx.clock.now);
         }
     }
 

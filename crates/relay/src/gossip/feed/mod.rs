@@ -40,7 +40,7 @@ use self::followers::Followers;
 use self::outside::Outside;
 use self::passing::Sealing;
 use self::upstream::Following;
-use super::{Context, Gossip, MESSAGE_COST_BYTES};
+use super::{Context, Gossip, MESSAGE_COST_BYTES, PassCause};
 use crate::{Budget, Direction};
 
 /// A backlog that is older than this shows that the node is behind.
@@ -237,7 +237,11 @@ impl Gossip {
             FeedMessage::Audit(offers) => {
                 if !(cx.is_ready && feed.audits.queue(&self.common.neighbours[&link], offers, now))
                 {
-                    self.sync.note_missed(link, now);
+                    self.sync.note_missed(
+                        link,
+                        if cx.is_ready { PassCause::Dropped } else { PassCause::Absence },
+                        now,
+                    );
                 }
             }
         }

@@ -14,7 +14,7 @@ use super::misses::Misses;
 use super::{Parting, budget};
 use crate::Budget;
 use crate::gossip::marks::Way;
-use crate::gossip::{Context, Gossip, UNASKED};
+use crate::gossip::{Context, Gossip, PassCause, UNASKED};
 
 /// A stamp counts for this long.
 const FRESH_FOR: Duration = Duration::from_secs(2);
@@ -309,7 +309,7 @@ impl Gossip {
             member.shunned_until = now + SHUNNING.0 * 4_u32.pow(member.strikes);
         }
         if (strikes > 1 || parting == Parting::Overflow) && self.feed.backlog.forget(link) {
-            self.sync.note_missed(link, now);
+            self.sync.note_missed(link, PassCause::Dropped, now);
         }
         tracing::debug!(link = link.0, why = name, "left the feed");
         *self.common.stats.partings.entry(name).or_default() += 1;

@@ -12,6 +12,7 @@ mod mesh;
 mod overload;
 mod returns;
 mod sharing;
+mod sparing;
 mod starving;
 mod sync;
 mod throttling;
