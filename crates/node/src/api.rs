@@ -247,7 +247,7 @@ pub enum Urgency {
     Short,
     /// Only gossip does. Such jobs are short too, but a herd brings every node hundreds of them at once.
     Gossip,
-    /// The only block that the node lacks does. That is little work, which would take many times as long if it gave way.
+    /// A tip that is near does, here or at a peer. That is little work, which would take many times as long if it gave way.
     NextBlock,
     /// A tip that is already late does, so it must not give way to the main loop or to other programs.
     Overdue,

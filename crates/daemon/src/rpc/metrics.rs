@@ -167,6 +167,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("held", blocks.transactions_matched),
         ("fetched", blocks.transactions_fetched),
     ]);
+    page.add_by("ferro_block_milliseconds_total", "What peers' blocks have waited for.", "stage",
+        std::iter::zip(["ids", "matching", "rest"], blocks.stage_times.map(|time| time.as_millis() as u64)));
     page.add("ferro_block_timeouts_total", "Times that requests for a block left a slow peer.",
         blocks.timeouts as f64);
     page.add_by("ferro_saved_packages", "Saved packages.", "state", saved.by_state());

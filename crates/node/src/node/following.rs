@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, HeaderId, StoreError};
+use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, Checked, HeaderId, StoreError};
 use ferro_pool::Listing;
 use ferro_saved::Saved;
 use ferro_sync::blocks::{Blocks, Context};
@@ -20,6 +20,10 @@ const READING: Duration = Duration::from_millis(100);
 
 /// Half a block interval. Even on a crowded machine a rush of full blocks is over sooner, and gossip must go on then.
 const LATE_TIP: Duration = Duration::from_secs(30);
+
+/// A tip is near if this many blocks at most are to be undone and connected, and these bytes of them: a full block on
+/// each side of a fork. A rush of full blocks is not, so that rescues go first then.
+const NEAR_TIP: (usize, u64) = (16, 128 << 20);
 
 /// What the node remembers between looks at the chain.
 pub(super) struct Following {
@@ -65,6 +69,16 @@ impl Node {
     /// Whether better blocks than the tip have been awaited for so long that they must come before gossip.
     pub(super) fn is_tip_late(&self) -> bool {
         self.readiness.trails_for(&self.situation()) >= LATE_TIP
+    }
+
+    /// Whether there is a better block than the tip, and it is the next or takes little more work to reach.
+    pub(super) fn is_next_tip_near(&self) -> bool {
+        let (tree, tip, best) = (self.chain.tree(), self.chain.tip_id(), self.chain.best_header());
+        let fork = tree.fork(tip, best);
+        let blocks = (tree[tip].height() + tree[best].height() - 2 * tree[fork].height()) as usize;
+        let bytes =
+            |end| tree.path(fork, end).iter().map(|id| u64::from(tree[*id].size())).sum::<u64>();
+        blocks == 1 || (2..=NEAR_TIP.0).contains(&blocks) && bytes(tip) + bytes(best) <= NEAR_TIP.1
     }
 
     /// Gives the block protocol an input, and acts on what that changed.
@@ -190,7 +204,10 @@ impl Node {
         let mut pooled = |price| {
             let txs = self.pool.advance_listing(listing.get_or_insert_default(), price);
             is_unfinished = txs.is_none();
-            txs
+            // A relay that is short of time may have much of the block waiting for its pool.
+            let mut txs = txs?;
+            txs.extend(self.gossip.unjudged().map(|tx| (tx.clone(), Checked::Nothing)));
+            Some(txs)
         };
         while let Some(job) = self.blocks.poll_job(&self.chain, &mut pooled) {
             self.outputs.push_back(Output::Job(Job::Blocks(job)));

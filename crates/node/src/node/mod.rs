@@ -297,8 +297,6 @@ impl Node {
 
     /// How soon a job of this node is wanted. A builder answers its clients once their blocks are saved.
     pub fn urgency_of(&self, job: &Job) -> Urgency {
-        let lacks_one_block =
-            self.chain.tree()[self.chain.best_header()].parent() == self.chain.tip_id();
         match job {
             Job::Verify(job) if job.is_urgent() => Urgency::Urgent,
             Job::Verify(job) if job.is_gossip() => Urgency::Gossip,
@@ -310,7 +308,8 @@ impl Node {
             {
                 Urgency::Overdue
             }
-            Job::Chain(_) | Job::Blocks(_) if lacks_one_block => Urgency::NextBlock,
+            Job::Blocks(job) if job.is_for_news() => Urgency::NextBlock,
+            Job::Chain(_) | Job::Return(_) if self.is_next_tip_near() => Urgency::NextBlock,
             _ => Urgency::Usual,
         }
     }

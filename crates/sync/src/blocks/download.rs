@@ -228,7 +228,7 @@ pub(super) struct Body {
     unfinished_pages: usize,
     /// The positions that are neither here nor asked for, and how many there were at first.
     unasked: BTreeSet<u32>,
-    lacked: usize,
+    pub(super) lacked: usize,
     /// The same in pages that have been wrong.
     unasked_again: BTreeSet<u32>,
     /// Where asking starts if the body is heavy.

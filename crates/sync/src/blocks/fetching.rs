@@ -68,7 +68,7 @@ impl Blocks {
             lacking.extend(tree.path(base, horizon).iter().filter(|id| tree[**id].tx_count() == 0));
         }
         for id in lacking {
-            self.fetches.entry(id).or_insert_with(|| Fetch::new(id));
+            self.fetches.entry(id).or_insert_with(|| Fetch::new(id, now));
         }
     }
 
@@ -226,12 +226,15 @@ impl Blocks {
         ids: &[ShortId],
         context: &mut Context<'_>,
     ) -> Result<(), Misbehaviour> {
-        let Some(Fetch { download: Download::Ids(list), .. }) = self.fetches.get_mut(&id) else {
+        let Some(Fetch { download: Download::Ids(list), stages_began, .. }) =
+            self.fetches.get_mut(&id)
+        else {
             return Ok(());
         };
         if !list.add(batch, hash, ids, link) {
             return Err(Misbehaviour("false short ids"));
         }
+        stages_began[1..].fill(context.now);
         if list.is_whole() && self.previews.complete(list.outline.hash(), &list.ids) {
             self.tell_all(context);
         }
@@ -250,7 +253,8 @@ impl Blocks {
         // A rival block is read while it comes, and starts with its best.
         let first_page =
             if is_level(context.chain) { 0 } else { self.hasher.hash(&outline.hash()) as u32 };
-        let Some(download) = self.download(id) else { return };
+        let Some(Fetch { download, stages_began, .. }) = self.fetches.get_mut(&id) else { return };
+        stages_began[2] = context.now;
         *download = Download::Body(Body::new(outline, ids, found, size_bytes, first_page).into());
         self.note_progress(id, context.now);
         self.deliver_if_whole(id, context);
@@ -343,9 +347,17 @@ impl Blocks {
 
     fn deliver_if_whole(&mut self, id: HeaderId, context: &mut Context<'_>) {
         if matches!(self.download(id), Some(Download::Body(body)) if body.is_whole())
-            && let Some(Fetch { download: Download::Body(body), .. }) = self.fetches.remove(&id)
+            && let Some(Fetch {
+                download: Download::Body(body),
+                stages_began: [first, ids, matched],
+                ..
+            }) = self.fetches.remove(&id)
         {
+            let (times, lacked) =
+                ([ids - first, matched - ids, context.now - matched], body.lacked);
+            std::iter::zip(&mut self.stats.stage_times, times).for_each(|(sum, time)| *sum += time);
             let (block, checked) = body.into_block();
+            tracing::debug!(hash = %block.hash(), txs = block.txs().len(), lacked, ?times, "a block is whole");
             self.stats.blocks_fetched += 1;
             self.setbacks.remove(&id);
             if self.far.lacking() == Some(id) {

@@ -111,6 +111,8 @@ pub struct BlockStats {
     pub transactions_fetched: u64,
     /// The times that a peer was too slow, and its requests moved on.
     pub timeouts: u64,
+    /// How long blocks have taken to get their short ids, to be matched, and to get the rest.
+    pub stage_times: [Duration; 3],
 }
 
 /// What a peer did that no honest one does.
@@ -305,7 +307,8 @@ pub struct BlockJob(Work);
 
 enum Work {
     Match(HeaderId, Box<Matching>),
-    Serve(LinkId, Vec<Task>),
+    /// With whether all of them are about the latest blocks.
+    Serve(LinkId, Vec<Task>, bool),
 }
 
 /// What a [`BlockJob`] found.
@@ -321,17 +324,22 @@ impl BlockJob {
     pub fn run(self) -> BlockOutcome {
         BlockOutcome(match self.0 {
             Work::Match(id, matching) => Done::Matched(id, matching.run()),
-            Work::Serve(link, tasks) => {
+            Work::Serve(link, tasks, _) => {
                 Done::Served(link, tasks.into_iter().map(Task::run).collect())
             }
         })
+    }
+
+    /// Whether it helps a new block to spread, and is not just for a peer that reads old ones.
+    pub fn is_for_news(&self) -> bool {
+        matches!(self.0, Work::Match(..) | Work::Serve(.., true))
     }
 
     /// How many transactions the job hashes or reads, for a caller that models its time.
     pub fn tx_count(&self) -> u64 {
         match &self.0 {
             Work::Match(_, matching) => (matching.pooled.len() + matching.ids.len()) as u64,
-            Work::Serve(_, tasks) => tasks.iter().map(|task| task.tx_count() as u64).sum(),
+            Work::Serve(_, tasks, _) => tasks.iter().map(|task| task.tx_count() as u64).sum(),
         }
     }
 }

@@ -34,6 +34,8 @@ const SLICE_BYTES: u64 = 256 << 10;
 /// Jobs that serve peers at one time, so that they cannot take every thread.
 const MAX_JOBS: usize = 2;
 const REQUESTS_PER_JOB: usize = 8;
+/// A block is news if it is less than this far below our best. That covers a rush of blocks, and a healed cut.
+const NEWS_BLOCKS: u32 = 8;
 /// Transactions read at a time, each of which may be 400 kB.
 const TXS_PER_READ: usize = 32;
 
@@ -98,10 +100,11 @@ impl Blocks {
                 self.send_answers(link, vec![answer], context);
                 continue;
             }
-            let tasks = std::iter::once(first).chain(tasks).take(REQUESTS_PER_JOB).collect();
+            let tasks = Vec::from_iter(std::iter::once(first).chain(tasks).take(REQUESTS_PER_JOB));
+            let is_news = tasks.iter().all(|task| task.is_news(context.chain));
             neighbour.client.is_waiting = true;
             self.serving_jobs += 1;
-            self.jobs.push_back(BlockJob(Work::Serve(link, tasks)));
+            self.jobs.push_back(BlockJob(Work::Serve(link, tasks, is_news)));
         }
     }
 
@@ -170,6 +173,17 @@ impl Task {
                 reader.in_memory().is_some()
             }
         }
+    }
+
+    fn is_news(&self, chain: &Chain) -> bool {
+        let (Self::Outline(reader) | Self::ShortIds(reader, _) | Self::Transactions(reader, _)) =
+            self
+        else {
+            return true;
+        };
+        let (tree, best) = (chain.tree(), chain.best_block());
+        let is_recent = |id| tree[id].height() + NEWS_BLOCKS > tree[best].height();
+        tree.find(&reader.hash()).is_some_and(is_recent)
     }
 
     /// How many transactions it goes through.

@@ -38,6 +38,8 @@ pub(super) struct Fetch {
     turn_ends_at: Moment,
     /// How much had come when neighbours were last told.
     told_bytes: u64,
+    /// When the download began, when its ids were here, and when they had been matched.
+    pub(super) stages_began: [Moment; 3],
 }
 
 /// What decides whom to ask, besides the peers' own state.
@@ -52,9 +54,17 @@ pub(super) struct Choice<'a> {
 }
 
 impl Fetch {
-    pub(super) fn new(block: HeaderId) -> Self {
+    pub(super) fn new(block: HeaderId, now: Moment) -> Self {
         let (download, turn_ends_at) = (Download::NEW, Moment::START);
-        Self { download, pages: BTreeMap::new(), block, source: None, turn_ends_at, told_bytes: 0 }
+        Self {
+            download,
+            pages: BTreeMap::new(),
+            block,
+            source: None,
+            turn_ends_at,
+            told_bytes: 0,
+            stages_began: [now; 3],
+        }
     }
 
     /// Fills the windows of the peers that are to be asked.

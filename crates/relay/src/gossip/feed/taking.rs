@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use ferro_chain::DiskAllowance;
+use ferro_chain::{DiskAllowance, Tx};
 use ferro_wire::gossip::bytes_of;
 use ferro_wire::{LinkId, Moment};
 
@@ -27,6 +27,11 @@ impl Gossip {
             || backlog.slow.link().is_some_and(|link| self.downloads.judging(link) < MAX_JUDGING)
             || self.feed.audits.has_due(self.feed.audits_due_until());
         if has_work && self.downloads.slice_bytes() > 0 { Moment::START } else { Moment::NEVER }
+    }
+
+    /// What batches have brought, and the pool has yet to judge.
+    pub fn unjudged(&self) -> impl Iterator<Item = &Tx> {
+        self.feed.backlog.fresh.packages().chain(self.feed.backlog.slow.packages()).flatten()
     }
 
     /// Judges a slice of what the upstream has sent, and of the audits. The pool must be in step with the chain.
