@@ -257,9 +257,7 @@ impl Node {
                 self.follow();
             }
             Input::JobDone(JobOutcome::Verified(outcome)) => self.handle_verified(outcome),
-            Input::JobDone(JobOutcome::Fork(outcome)) => {
-                self.forks.handle_read(outcome, &mut self.intake, &self.pool);
-            }
+            Input::JobDone(JobOutcome::Fork(outcome)) => self.forks.handle_read(outcome),
             Input::JobDone(JobOutcome::Searched(outcome)) => self.saved.handle_searched(outcome),
             Input::Written(id, result) => {
                 self.drive_saved(|saved, cx| saved.handle_written(id, result, cx))

@@ -1,4 +1,4 @@
-//! A fork's transactions on their way to the intake, each after its parents.
+//! A fork's transactions that need the intake, each after its parents.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -23,7 +23,7 @@ impl Backlog {
         self.untried.len() + self.open.len()
     }
 
-    pub fn extend(&mut self, txs: Vec<Tx>) {
+    pub fn extend(&mut self, txs: impl IntoIterator<Item = Tx>) {
         self.untried.extend(txs);
     }
 

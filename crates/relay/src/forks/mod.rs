@@ -2,7 +2,8 @@
 //!
 //! What has confirmed on one side is in no pool there, so nobody would offer it to the builders of
 //! the other. Instead each node takes it from the other side's blocks, which `ferro_sync` fetches, and
-//! submits it to the [`Intake`] like any remote package. The best spread from there as usual.
+//! has the pool judge it at once, in slices. What needs a job or its relatives goes to the [`Intake`] like any remote
+//! package. The best spread from there as usual.
 //!
 //! Most of a large branch is not announced, just as after a reorganization. Neighbours that are
 //! fetching the same blocks would get it twice, over links that are already full. Afterwards we
@@ -19,20 +20,23 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bitcoin::hashes::Hash;
-use ferro_chain::{BlockHash, BlockReader, Chain, HeaderId, Tx};
-use ferro_pool::{MemberOutcome, Pool};
+use ferro_chain::{BlockHash, BlockReader, Chain, DiskAllowance, HeaderId, Tx, prefetch};
+use ferro_pool::{Accepted, MemberOutcome, Pool};
 use ferro_wire::LinkId;
+use ferro_wire::gossip::Package;
 
 use self::backlog::Backlog;
 use self::reading::{ConfirmedSet, Found, Piece, Work};
 pub use self::reading::{ForkJob, ForkOutcome};
-use crate::intake::{Arrival, Intake, Origin, Outcome, Verdict};
+use crate::intake::{self, Arrival, Intake, Origin, Outcome, SLICE_OPS, Verdict};
 
 /// Longer branches than this are not stored, whether they tie or stay apart.
 pub const MAX_FORK_DEPTH: u32 = 24;
 /// One job reads this much of a block, and none starts while as much is waiting. So a deep fork of
 /// full blocks takes no more memory than a shallow one.
 const TXS_PER_JOB: u32 = 8_192;
+/// The most that one slice judges.
+const TXS_PER_SLICE: usize = 4 * prefetch::BATCH;
 /// This many of the transactions that one fork adds to the pool are announced: a second or so of peak
 /// traffic, and so all of them when two builders have merely made a block at once.
 const ANNOUNCED_TXS: u64 = 4_096;
@@ -87,6 +91,8 @@ struct Progress {
     queued: BTreeMap<HeaderId, u32>,
     unread: VecDeque<Piece>,
     is_reading: bool,
+    /// What has been read, in the block's order, and what the pool has not taken at once.
+    unjudged: VecDeque<Tx>,
     backlog: Backlog,
     /// Since the peers were last synced: whether anything was found, and whether a block became whole.
     has_found: bool,
@@ -171,7 +177,8 @@ impl Forks {
     /// Takes the next job. Its outcome must come back to [`handle_read`](Self::handle_read).
     pub fn poll_job(&mut self) -> Option<ForkJob> {
         let progress = &mut self.progress;
-        if progress.is_reading || progress.backlog.len() >= TXS_PER_JOB as usize {
+        let waiting = progress.unjudged.len() + progress.backlog.len();
+        if progress.is_reading || waiting >= TXS_PER_JOB as usize {
             return None;
         }
         let work = if progress.unlisted.is_empty() {
@@ -185,7 +192,7 @@ impl Forks {
     }
 
     /// Takes what a job has read.
-    pub fn handle_read(&mut self, outcome: ForkOutcome, intake: &mut Intake, pool: &Pool) {
+    pub fn handle_read(&mut self, outcome: ForkOutcome) {
         if outcome.round != self.round {
             return;
         }
@@ -198,10 +205,50 @@ impl Forks {
             }
             Found::Theirs(txs) => {
                 self.progress.has_found |= !txs.is_empty();
-                self.progress.backlog.extend(txs);
+                self.progress.unjudged.extend(txs);
             }
         }
-        self.submit_more(intake, pool);
+    }
+
+    /// Whether [`judge`](Self::judge) has work.
+    pub fn has_unjudged(&self) -> bool {
+        !self.progress.unjudged.is_empty()
+    }
+
+    /// Judges a slice of what has been read. Shows `keep_quiet` what is not to be announced.
+    pub fn judge(
+        &mut self,
+        intake: &mut Intake,
+        cx: &mut intake::Context<'_>,
+        mut keep_quiet: impl FnMut(&Tx),
+    ) {
+        let (start_ops, disk) = (cx.pool.metered_ops(), DiskAllowance::new(cx.view));
+        for taken in 0..TXS_PER_SLICE {
+            let unjudged = &mut self.progress.unjudged;
+            if taken % prefetch::BATCH == 0 {
+                unjudged.iter().take(prefetch::BATCH).for_each(|tx| cx.pool.prefetch_for(tx));
+            }
+            let Some(tx) = unjudged.pop_front() else { break };
+            let mut txs = Package::from_iter([tx]);
+            let mut accepted = intake.admit_at_once(Origin::Fork, &txs, cx);
+            // A block has the child that pays for a parent right behind it.
+            let is_child =
+                |next: &mut Tx| next.outpoints().any(|spent| spent.txid == txs[0].txid());
+            if accepted.is_none()
+                && let Some(child) = unjudged.pop_front_if(is_child)
+            {
+                txs.push(child);
+                accepted = intake.admit_at_once(Origin::Fork, &txs, cx);
+            }
+            match accepted {
+                Some(accepted) => self.note_accepted(&txs, &accepted, &mut keep_quiet),
+                None => self.progress.backlog.extend(txs),
+            }
+            if cx.pool.metered_ops() - start_ops >= SLICE_OPS || !disk.is_left(cx.view) {
+                break;
+            }
+        }
+        self.submit_more(intake, cx.pool);
     }
 
     /// Takes a verdict whose origin is [`Origin::Fork`]. Shows `keep_quiet` what is not to be announced.
@@ -210,19 +257,10 @@ impl Forks {
         verdict: &Verdict,
         intake: &mut Intake,
         pool: &Pool,
-        mut keep_quiet: impl FnMut(&Tx),
+        keep_quiet: impl FnMut(&Tx),
     ) {
         if let Outcome::Accepted(accepted) = &verdict.outcome {
-            let is_bulk = self.progress.adopted >= ANNOUNCED_TXS;
-            let members = verdict.txs.iter().zip(&accepted.members);
-            for (tx, _) in members.filter(|(_, member)| member.standing == MemberOutcome::Added) {
-                self.adopted += 1;
-                self.progress.adopted += 1;
-                if is_bulk {
-                    self.progress.has_untold = true;
-                    keep_quiet(tx);
-                }
-            }
+            self.note_accepted(&verdict.txs, accepted, keep_quiet);
         }
         if verdict.token == Some(self.round) {
             self.progress.backlog.finish(&verdict.target.txid());
@@ -305,6 +343,19 @@ impl Forks {
         self.adopted
     }
 
+    fn note_accepted(&mut self, txs: &[Tx], accepted: &Accepted, mut keep_quiet: impl FnMut(&Tx)) {
+        let is_bulk = self.progress.adopted >= ANNOUNCED_TXS;
+        let members = txs.iter().zip(&accepted.members);
+        for (tx, _) in members.filter(|(_, member)| member.standing == MemberOutcome::Added) {
+            self.adopted += 1;
+            self.progress.adopted += 1;
+            if is_bulk {
+                self.progress.has_untold = true;
+                keep_quiet(tx);
+            }
+        }
+    }
+
     fn submit_more(&mut self, intake: &mut Intake, pool: &Pool) {
         while let Some(tx) = self.progress.backlog.next() {
             let (target, txs) = (tx.txid(), [tx].into_iter().collect());
@@ -317,7 +368,7 @@ impl Forks {
 
 impl Progress {
     fn is_idle(&self) -> bool {
-        self.backlog.len() == 0 && self.unread.is_empty() && !self.is_reading
+        self.unjudged.len() + self.backlog.len() == 0 && self.unread.is_empty() && !self.is_reading
     }
 
     /// Makes sure that the confirmed set reaches down to `fork`. No block is read twice for one tip, however

@@ -1,6 +1,6 @@
 //! What this node has lately accepted, refused and seen confirmed. Like the pool, all is found by prefix.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use ferro_chain::Tx;
@@ -28,7 +28,7 @@ pub(super) struct Inventory {
     pub(super) marks: Marks,
     /// What the pool has taken from a rival branch, and is neither announced nor listed until the
     /// neighbours have been told of that branch.
-    pub(super) quiet: BTreeSet<Fingerprint>,
+    pub(super) quiet: HashSet<Fingerprint, KeyedHasher>,
     /// This node's own payments that nobody is to hear of yet. The wallets' calls bound them.
     pub(super) hidden: BTreeMap<Fingerprint, Hidden>,
     /// What waits for the announcer's rates. A pool sync must not take it past them.
@@ -56,7 +56,7 @@ impl Inventory {
             recent: Recents::new(KeyedHasher::new(seed)),
             refusals: Refusals::default(),
             marks: Marks::default(),
-            quiet: BTreeSet::new(),
+            quiet: HashSet::with_hasher(KeyedHasher::new(seed)),
             hidden: BTreeMap::new(),
             paced: BTreeSet::new(),
             confirmed: Vec::new(),

@@ -247,6 +247,7 @@ impl Gossip {
     /// Tells the neighbours that the branch of `tip` has entered the pool unannounced.
     pub fn tell_of_branch(&mut self, tip: BlockHash, cx: &mut Context<'_>) {
         self.common.inventory.quiet.clear();
+        self.common.inventory.quiet.shrink_to_fit();
         self.sync.tell_of_branch(sync::digest(tip), cx);
     }
 

@@ -233,7 +233,7 @@ impl Mesh {
                 }
                 let member = &mut self.members[index];
                 if let Some(job) = member.forks.poll_job() {
-                    member.forks.handle_read(job.run(), &mut member.intake, &member.pool);
+                    member.forks.handle_read(job.run());
                 }
                 if now_ms.is_multiple_of(member.job_ms) {
                     member.signatures_left = member.signatures_left.min(0) + 64;
@@ -244,7 +244,7 @@ impl Mesh {
                 }
                 if member.gossip.poll_feed() <= self.now {
                     self.drive(index, Gossip::take_feed);
-                } else if member.intake.poll_timeout() <= self.now {
+                } else if member.intake.poll_timeout() <= self.now || member.forks.has_unjudged() {
                     self.drive(index, |_, _| {});
                 }
             }
@@ -276,7 +276,9 @@ impl Mesh {
                 outbox,
             },
         );
-        intake.handle_timeout(&mut intake::Context { clock, pool, view, outbox });
+        let mut judging = intake::Context { clock, pool, view, outbox };
+        forks.judge(intake, &mut judging, |tx| gossip.keep_quiet(tx));
+        intake.handle_timeout(&mut judging);
         let (of_forks, verdicts): (Vec<_>, Vec<_>) =
             intake.take_verdicts().into_iter().partition(|verdict| verdict.origin == Origin::Fork);
         for verdict in &of_forks {

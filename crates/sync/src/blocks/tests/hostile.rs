@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use ferro_chain::wallet::{TxBuilder, Utxo};
-use ferro_chain::{Block, BuilderKey, ChainParams, SignedHeader, StandInVerifier};
-use ferro_pool::{Limits, Pool};
+use ferro_chain::{Block, BuilderKey, ChainParams, SignedHeader};
 use ferro_relay::CloseReason::{self, Misbehaved, Unwanted};
 use ferro_relay::forks::Forks;
-use ferro_relay::intake::Intake;
 use ferro_wire::Fingerprint;
 use ferro_wire::blocks::BlockMessage::{self, Request, Response};
 use ferro_wire::blocks::{BlockRequest, BlockResponse, ShortId};
@@ -302,9 +300,8 @@ fn listed_txs(net: &Net, forks: &mut Forks) -> u64 {
     forks.follow(&blocks.rivals(chain, net.now), chain, |_| &[]);
     forks.follow_far(&blocks.far_peers(chain, net.now), None, chain);
     let Some(job) = forks.poll_job() else { return 0 };
-    let pool = Pool::new(Limits::default(), Arc::new(StandInVerifier::new(0)), 0);
     let count = job.tx_count();
-    forks.handle_read(job.run(), &mut Intake::new(0, net.now), &pool);
+    forks.handle_read(job.run());
     count
 }
 
