@@ -130,6 +130,9 @@ pub(crate) fn check_keys(tx: &Tx, spent: &[Coin]) -> Result<(), Refusal> {
 
 /// A block's rules take such a number for the empty script. They stay so, since a stored chain may hold one.
 fn ends_in_small_number(script_sig: &[u8]) -> bool {
+    if script_sig.is_empty() {
+        return false;
+    }
     let last = bitcoin::Script::from_bytes(script_sig).instructions().last();
     matches!(last, Some(Ok(step)) if step.opcode().is_some() && step.script_num().is_some())
 }

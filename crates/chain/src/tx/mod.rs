@@ -162,7 +162,9 @@ impl Tx {
     /// Whether its only input spends the null outpoint.
     #[inline]
     pub fn is_coinbase(&self) -> bool {
-        self.input_count() == 1 && self.outpoints().all(|outpoint| outpoint.is_null())
+        // The count, a txid of zeros, and an index of ones.
+        let inputs = &self.0.slice[if self.has_witness() { 6 } else { 4 }..];
+        inputs[33..37] == [0xff; 4] && inputs[1..33] == [0; 32] && inputs[0] == 1
     }
 
     /// The number of inputs: at least one.

@@ -4,7 +4,6 @@
 //! the same rules as the general way, which deals with whatever they refuse.
 
 use ferro_linearize::TxSet;
-use smallvec::smallvec;
 
 use super::fees::FeeJudge;
 use super::inputs::{Newcomer, Resolved};
@@ -28,6 +27,7 @@ impl Pool {
         if !is_alone || !self.may_enter_alone(new) {
             return Ok(None);
         }
+        self.graph.index().prefetch(new.feerate());
         match self.check_last_witnesses(resolved, 0, options) {
             Err(refusal) if refusal.reason == Reason::Unverified => return Ok(None),
             answer => answer?,
@@ -46,7 +46,7 @@ impl Pool {
             chunk_feerate: Some(feerate),
             chunk_mates: TxSet::single(0),
         };
-        Ok(Some(Accepted { members: smallvec![member], replaced: Vec::new(), replacement: None }))
+        Ok(Some(Accepted { members: [member].into(), replaced: Vec::new(), replacement: None }))
     }
 
     fn may_enter_alone(&mut self, new: &Newcomer) -> bool {

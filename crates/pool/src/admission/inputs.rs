@@ -70,7 +70,9 @@ impl Resolver<'_> {
         for &position in &package.order {
             let tx = &package.txs[position];
             self.pool.meter(TX_OPS);
-            self.pool.prefetch_for(tx);
+            if !self.pool.signatures.signers.knows(tx) {
+                self.pool.prefetch_for(tx);
+            }
             if let Some(slot) = self.pooled(&tx.txid()).filter(|_| self.bumped != Some(position)) {
                 resolved.pooled.push(Twin { tx, position, slot });
                 continue;
@@ -113,6 +115,9 @@ impl Resolver<'_> {
         sources: &Sources,
         earlier: &[Newcomer],
     ) -> Result<(), Refusal> {
+        if sources.new_parents.is_empty() && sources.pooled_parents.is_empty() {
+            return Ok(());
+        }
         let new = sources.new_parents.iter().map(|at| (earlier[at].tx, earlier[at].fee_sat));
         let pooled = (sources.pooled_parents.iter())
             .map(|&slot| (self.pool.tx_at(slot), self.pool.fee_at(slot)));

@@ -2,7 +2,7 @@
 
 use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_linearize::TxSet;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use crate::{Limits, Reason, Refusal};
 
@@ -27,7 +27,8 @@ impl<'a> Package<'a> {
         own_txs: Option<usize>,
         limits: &Limits,
     ) -> Result<Self, Refusal> {
-        let mut package = Self { txs, order: smallvec![0], with_children: TxSet::EMPTY };
+        let mut package =
+            Self { txs, order: SmallVec::from_buf_and_len([0; 2], 1), with_children: TxSet::EMPTY };
         // A lone transaction that is too large is refused as a transaction.
         if txs.len() == 1 {
             return Ok(package);

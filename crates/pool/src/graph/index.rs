@@ -5,6 +5,7 @@ use std::ops::{Bound, Range};
 
 use ferro_linearize::{FeeRate, Histogram};
 
+use super::page::{HINT_BITS, Key};
 use super::sorted::SortedSet;
 use super::{TxSlot, TxSlotSet};
 
@@ -75,6 +76,24 @@ impl ChunkKey {
     }
 }
 
+impl Key for ChunkKey {
+    const FILLER: Self = Self::LAST;
+
+    /// The top of its feerate as a float, whose division keeps the order. A fee that a float would round is above the range.
+    #[inline]
+    #[allow(
+        clippy::manual_clamp,
+        reason = "a feerate with no size must come first, and `clamp` keeps NaN"
+    )]
+    fn hint(&self) -> u32 {
+        const HIGHEST: f64 = (1 << 21) as f64;
+        const DOUBLING_BITS: u32 = 5;
+        let rate = (self.fee as f64 / f64::from(self.size)).min(HIGHEST).max(f64::MIN_POSITIVE);
+        let shift = f64::MANTISSA_DIGITS - 1 + DOUBLING_BITS - HINT_BITS;
+        ((HIGHEST.to_bits() - rate.to_bits()) >> shift).min((1 << HINT_BITS) - 1) as u32
+    }
+}
+
 impl Ord for ChunkKey {
     fn cmp(&self, other: &Self) -> Ordering {
         other.feerate().cmp_rate(self.feerate()).then(self.rank.cmp(&other.rank))
@@ -124,6 +143,11 @@ impl ChunkIndex {
     pub fn insert(&mut self, key: ChunkKey) {
         assert!(self.keys.insert(key), "a chunk is indexed once");
         self.count(key);
+    }
+
+    /// Asks for the place of a new chunk, and does not wait for it.
+    pub fn prefetch(&self, feerate: FeeRate) {
+        self.keys.prefetch(&ChunkKey::of_newcomer(feerate));
     }
 
     fn count(&mut self, key: ChunkKey) {
@@ -242,5 +266,32 @@ impl ChunkIndex {
 
     pub fn allocated_bytes(&self) -> usize {
         self.keys.allocated_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn hints_never_contradict_the_order_of_chunks() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let mut keys = vec![ChunkKey::LAST];
+        for _ in 0..20_000 {
+            let fee = rng.random_range(0..i64::MAX / 4) >> rng.random_range(0..62);
+            let size = (rng.random_range(0..u32::MAX / 4) >> rng.random_range(0..30)) + 1;
+            let alike =
+                [(fee, size), (3 * fee, 3 * size), (fee + 1, size), (3 * fee + 1, 3 * size)];
+            keys.extend(alike.map(|(fee, size)| ChunkKey::first_of(FeeRate::new(fee, size))));
+        }
+        keys.sort_unstable();
+        assert!(keys.is_sorted_by_key(|key| key.hint()) && ChunkKey::LAST.hint() < 1 << HINT_BITS);
+        assert!(keys.windows(2).all(|pair| pair[0] != pair[1] || pair[0].hint() == pair[1].hint()));
+        let [one, other] =
+            [1_410, 1_411].map(|fee| ChunkKey::first_of(FeeRate::new(fee, 141)).hint());
+        assert!(one > other);
     }
 }

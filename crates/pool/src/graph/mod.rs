@@ -6,6 +6,7 @@
 
 mod cluster;
 mod index;
+mod page;
 mod slab;
 mod slot_set;
 mod sorted;

@@ -1,36 +1,43 @@
 //! A sorted set in pages, like a B-tree of two levels.
 //!
-//! Single changes cost about what a B-tree's do. What it adds is a change of any share of the set in
-//! one pass through memory, which is how a block leaves the index and a reorganization enters it.
+//! A single change reads a few lines of memory, since it searches short hints and moves no key. What it adds to a B-tree is a
+//! change of any share of the set in one pass through memory, which is how a block leaves the index and a reorganization enters it.
 
 use std::ops::Bound;
 
-use ferro_chain::prefetch;
+use super::page::{Key, PAGE_LEN, Page};
 
-const PAGE_LEN: usize = 128;
 /// How full a bulk change leaves the pages that it makes, so that the next insertions do not split them.
 const FILLED_LEN: usize = PAGE_LEN * 7 / 8;
 
 pub struct SortedSet<K> {
     /// There is always one. Only a page that is alone may be empty.
-    pages: Vec<Vec<K>>,
+    #[allow(clippy::vec_box, reason = "a new page shifts the others")]
+    pages: Vec<Box<Page<K>>>,
     /// One for each page but the first. A page's keys are at or behind its fence, and ahead of the next.
     fences: Vec<K>,
+    fence_hints: Vec<u32>,
 }
 
-impl<K: Ord + Copy> SortedSet<K> {
+impl<K: Key> SortedSet<K> {
     /// Returns whether it is new.
     pub fn insert(&mut self, key: K) -> bool {
-        let (number, at) = self.place_of(&key, |other| *other < key);
-        if self.pages[number].get(at) == Some(&key) {
+        let (number, at, hint) = self.place_of(&key, |other| *other < key);
+        if self.pages[number].holds_at(at, (hint, &key)) {
             return false;
         }
         if self.pages[number].len() == PAGE_LEN {
             self.make_room(number);
             return self.insert(key);
         }
-        self.pages[number].insert(at, key);
+        self.pages[number].insert(at, (hint, key));
         true
+    }
+
+    /// Asks for the last page that `key` may belong to, and does not wait for it.
+    pub fn prefetch(&self, key: &K) {
+        let hint = key.hint();
+        self.pages[self.fence_hints.partition_point(|other| *other <= hint)].prefetch_order();
     }
 
     /// Moves keys from a full page to the one before, or else splits it. Chunks of one feerate come in their
@@ -39,49 +46,57 @@ impl<K: Ord + Copy> SortedSet<K> {
         if let [.., before, page] = &mut self.pages[..=number]
             && before.len() <= PAGE_LEN * 3 / 4
         {
-            before.extend(page.drain(..FILLED_LEN - before.len()));
-            self.fences[number - 1] = page[0];
+            page.move_to(before, 0..FILLED_LEN - before.len());
+            (self.fence_hints[number - 1], self.fences[number - 1]) = page.at(0);
             return;
         }
-        let mut upper = Vec::with_capacity(PAGE_LEN);
-        upper.extend(self.pages[number].drain(PAGE_LEN / 2..));
-        self.fences.insert(number, upper[0]);
-        self.pages.insert(number + 1, upper);
+        let mut upper = Page::new();
+        self.pages[number].move_to(&mut upper, PAGE_LEN / 2..PAGE_LEN);
+        self.add_page(number + 1, upper);
+    }
+
+    fn add_page(&mut self, number: usize, page: Box<Page<K>>) {
+        let (hint, first) = page.at(0);
+        self.fences.insert(number - 1, first);
+        self.fence_hints.insert(number - 1, hint);
+        self.pages.insert(number, page);
     }
 
     /// Returns whether it was there.
     pub fn remove(&mut self, key: &K) -> bool {
-        let (number, at) = self.place_of(key, |other| other < key);
-        if self.pages[number].get(at) != Some(key) {
+        let (number, at, hint) = self.place_of(key, |other| other < key);
+        if !self.pages[number].holds_at(at, (hint, key)) {
             return false;
         }
-        self.pages[number].remove(at);
-        if self.pages[number].is_empty() && self.pages.len() > 1 {
+        self.pages[number].remove(at..at + 1);
+        if self.pages[number].len() == 0 && self.pages.len() > 1 {
             self.pages.remove(number);
             self.fences.remove(number.saturating_sub(1));
+            self.fence_hints.remove(number.saturating_sub(1));
         }
         true
     }
 
     /// Removes the keys that `keep` refuses, and then adds `arriving`, none of which it still holds.
     pub fn retain_and_merge(&mut self, mut keep: impl FnMut(&K) -> bool, arriving: Self) {
-        let old = std::mem::take(self);
-        let mut arriving = arriving.pages.into_iter().flatten().peekable();
-        let mut pages = old.pages;
-        for number in 0..pages.len() {
-            pages.get(number + 1).inspect(|next| prefetch::leading(next));
-            let mut page = std::mem::take(&mut pages[number]);
+        let Self { pages, fences, .. } = std::mem::take(self);
+        let mut arriving =
+            arriving.pages.iter().flat_map(|page| page.fetched().hinted()).peekable();
+        let (mut pages, mut fences) = (pages.into_iter(), fences.into_iter());
+        while let Some(mut page) = pages.next() {
+            pages.as_slice().first().map(|next| next.fetched());
             page.retain(&mut keep);
-            let is_due = |key: &K| old.fences.get(number).is_none_or(|fence| key < fence);
+            let fence = fences.next();
+            let is_due = |(_, key): &(u32, K)| fence.is_none_or(|fence| *key < fence);
             if !arriving.peek().is_some_and(is_due) {
                 self.push_page(page);
                 continue;
             }
-            for key in page {
-                while let Some(earlier) = arriving.next_if(|other| *other < key) {
+            for hinted in page.hinted() {
+                while let Some(earlier) = arriving.next_if(|other| *other < hinted) {
                     self.push(earlier);
                 }
-                self.push(key);
+                self.push(hinted);
             }
             while let Some(later) = arriving.next_if(is_due) {
                 self.push(later);
@@ -91,72 +106,73 @@ impl<K: Ord + Copy> SortedSet<K> {
 
     /// The keys from `start` on, in order.
     pub fn iter_from(&self, start: Bound<K>) -> impl Iterator<Item = K> {
-        let (number, at) = match start {
-            Bound::Unbounded => (0, 0),
+        let (number, at, _) = match start {
+            Bound::Unbounded => (0, 0, 0),
             Bound::Included(key) => self.place_of(&key, |other| *other < key),
             Bound::Excluded(key) => self.place_of(&key, |other| *other <= key),
         };
-        self.pages[number][at..].iter().chain(self.pages[number + 1..].iter().flatten()).copied()
+        let later = self.pages[number + 1..].iter().flat_map(|page| page.fetched().keys(..));
+        self.pages[number].keys(at..).chain(later)
     }
 
     /// The keys ahead of `end`, nearest first.
     pub fn iter_back_from(&self, end: K) -> impl Iterator<Item = K> {
-        let (number, at) = self.place_of(&end, |other| *other < end);
-        self.pages[..number].iter().flatten().chain(&self.pages[number][..at]).rev().copied()
+        let (number, at, _) = self.place_of(&end, |other| *other < end);
+        let earlier = self.pages[..number].iter().flat_map(|page| page.keys(..));
+        earlier.chain(self.pages[number].keys(..at)).rev()
     }
 
     /// Every key, the last first.
     pub fn iter_back(&self) -> impl Iterator<Item = K> {
-        self.pages.iter().flatten().rev().copied()
+        self.pages.iter().rev().flat_map(|page| page.keys(..).rev())
     }
 
-    /// An estimate, which is too high for a set of less than one page.
     pub fn allocated_bytes(&self) -> usize {
-        self.pages.len() * (size_of::<Vec<K>>() + (PAGE_LEN + 1) * size_of::<K>())
+        self.pages.len() * (size_of::<Page<K>>() + size_of::<(usize, K, u32)>())
     }
 
-    /// The page of `key`, and how many of that page's keys are ahead.
-    ///
-    /// A page is seldom in the cache. Bisection would wait for its lines one after another, and a
-    /// change then for those that it shifts, so all are asked for at once.
-    fn place_of(&self, key: &K, is_ahead: impl Fn(&K) -> bool) -> (usize, usize) {
-        let number = self.fences.partition_point(|fence| fence <= key);
-        let page = &self.pages[number];
-        prefetch::all_of(&page[..]);
-        (number, page.partition_point(is_ahead))
+    /// The page of `key`, how many of that page's keys are ahead, and its hint.
+    #[inline]
+    fn place_of(&self, key: &K, is_ahead: impl Fn(&K) -> bool) -> (usize, usize, u32) {
+        let hint = key.hint();
+        let mut number = self.fence_hints.partition_point(|other| *other <= hint);
+        if number > 0 && self.fence_hints[number - 1] == hint && *key < self.fences[number - 1] {
+            let lower = self.fence_hints.partition_point(|other| *other < hint);
+            number = lower + self.fences[lower..number].partition_point(|fence| fence <= key);
+        }
+        (number, self.pages[number].count_ahead(hint, is_ahead), hint)
     }
 
     /// Adds a key that is behind all others.
-    fn push(&mut self, key: K) {
-        if self.last_page().len() >= FILLED_LEN {
-            self.fences.push(key);
-            self.pages.push(Vec::with_capacity(PAGE_LEN));
+    fn push(&mut self, hinted: (u32, K)) {
+        if self.last_page().len() < FILLED_LEN {
+            return self.last_page().push(hinted);
         }
-        self.last_page().push(key);
+        let mut page = Page::new();
+        page.push(hinted);
+        self.add_page(self.pages.len(), page);
     }
 
     /// Adds keys that are behind all others. Sparse pages are joined.
-    fn push_page(&mut self, page: Vec<K>) {
-        let Some(&first) = page.first() else { return };
-        let last = self.last_page();
-        if last.is_empty() {
+    fn push_page(&mut self, mut page: Box<Page<K>>) {
+        let (last, len) = (self.last_page(), page.len());
+        if last.len() == 0 {
             *last = page;
-        } else if last.len() + page.len() <= FILLED_LEN {
-            last.extend(page);
+        } else if len == 0 || last.len() + len <= FILLED_LEN {
+            page.move_to(last, 0..len);
         } else {
-            self.fences.push(first);
-            self.pages.push(page);
+            self.add_page(self.pages.len(), page);
         }
     }
 
-    fn last_page(&mut self) -> &mut Vec<K> {
+    fn last_page(&mut self) -> &mut Box<Page<K>> {
         self.pages.last_mut().expect("there is always a page")
     }
 }
 
-impl<K> Default for SortedSet<K> {
+impl<K: Key> Default for SortedSet<K> {
     fn default() -> Self {
-        Self { pages: vec![Vec::new()], fences: Vec::new() }
+        Self { pages: vec![Page::new()], fences: Vec::new(), fence_hints: Vec::new() }
     }
 }
 
@@ -168,6 +184,15 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    /// Runs of keys share a hint, and some of those are longer than a page.
+    impl Key for u32 {
+        const FILLER: Self = 0;
+
+        fn hint(&self) -> u32 {
+            if *self < 1_000 { self / 300 } else { self / 3 }
+        }
+    }
 
     #[test]
     fn it_agrees_with_a_btree() {

@@ -33,6 +33,7 @@ const PREFETCHED_INPUTS: usize = 8;
 
 pub struct Lookup {
     hasher: KeyedHasher,
+    scratch_hasher: KeyedHasher,
     txids: OrderedTable,
     spends: OrderedTable,
 }
@@ -51,7 +52,13 @@ struct Key(u64);
 impl Lookup {
     pub fn new(seed: u64) -> Self {
         let hasher = KeyedHasher::new(seed);
-        Self { hasher, txids: OrderedTable::default(), spends: OrderedTable::default() }
+        let scratch_hasher = KeyedHasher::new(hasher.hash("scratch"));
+        Self {
+            hasher,
+            scratch_hasher,
+            txids: OrderedTable::default(),
+            spends: OrderedTable::default(),
+        }
     }
 
     pub fn slot_of(&self, graph: &TxGraph<Stored>, txid: &Txid) -> Option<TxSlot> {
@@ -172,7 +179,7 @@ impl Lookup {
 
     /// A hasher for other tables, whose key is as secret as this one's.
     pub fn scratch_hasher(&self) -> KeyedHasher {
-        KeyedHasher::new(self.hasher.hash("scratch"))
+        self.scratch_hasher.clone()
     }
 
     /// How many transactions and how many inputs it holds.

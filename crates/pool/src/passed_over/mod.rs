@@ -98,6 +98,9 @@ impl Pool {
     /// cost to replace those, if they were still pooled. It is zero while the pool has room to
     /// spare.
     pub(crate) fn price_of_return_sat<'a>(&self, txs: impl Iterator<Item = &'a Tx> + Clone) -> u64 {
+        if self.passed_over.barred.is_empty() {
+            return 0;
+        }
         let spent = txs.clone().flat_map(Tx::outpoints);
         let bars: BTreeSet<&Bar> = spent.filter_map(|coin| self.bar_on(&coin)).collect();
         if bars.is_empty() {
