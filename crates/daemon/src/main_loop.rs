@@ -225,6 +225,7 @@ impl MainLoop {
     }
 
     fn end_turn(&mut self, started: Moment) {
+        self.links.take_lossy().for_each(|link| self.node.note_losses(link));
         self.release_held();
         self.start_writes();
         let awaits_tick = self.pace.awaits_tick(self.links.now(), self.node.gossip().next_tick());

@@ -7,7 +7,7 @@ use ferro_pool::Change;
 use ferro_relay::heartbeats::ReceivedBeat;
 use ferro_relay::intake::{Origin, Verdict};
 use ferro_relay::peers::Membership;
-use ferro_relay::{CloseReason, Direction, Outbox, Peer};
+use ferro_relay::{CloseReason, Direction, Fellows, Outbox, Peer};
 use ferro_wire::carry::{CarryMessage, Path, Request, Statement};
 use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, builder_bit};
 use ferro_wire::peers::Features;
@@ -250,9 +250,15 @@ impl Delivery {
         self.endpoint.vouch(link, outbox);
     }
 
-    /// Whether most builders' heartbeats come late, so that this node's own network is probably full.
-    pub fn is_congested(&self, now: Moment) -> bool {
-        self.sender.builders.are_most_busy(now)
+    /// What the heartbeats of a builder's fellows show, of which it has links to `count`.
+    pub fn fellows(&self, count: u32, now: Moment) -> Fellows {
+        let all = &self.sender.builders;
+        Fellows { count, are_late: all.are_most_busy(now), congested: all.congested.count_ones() }
+    }
+
+    /// Whether a builder's network is so narrow that it leaves all but rescues to its fellows.
+    pub fn set_narrow(&mut self, is_narrow: bool) {
+        self.endpoint.exchange.iter_mut().for_each(|it| it.mesh.is_narrow = is_narrow);
     }
 
     /// A block has come, so the builders' pools have changed.

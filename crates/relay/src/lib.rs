@@ -16,6 +16,7 @@
 
 mod backoff;
 mod budget;
+mod congestion;
 mod fair_queue;
 pub mod forks;
 pub mod gossip;
@@ -31,6 +32,7 @@ mod waiters;
 
 pub use backoff::Backoff;
 pub use budget::Budget;
+pub use congestion::{Congestion, Fellows};
 pub use fair_queue::FairQueue;
 pub use ferro_chain::Generations;
 pub use link::{CloseReason, Direction, Peer};

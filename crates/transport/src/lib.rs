@@ -41,6 +41,7 @@ mod lanes;
 mod link;
 mod links;
 mod listener;
+mod losses;
 mod mailbox;
 mod memory;
 mod noise;

@@ -13,6 +13,7 @@ use ferro_wire::{LinkId, Moment};
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::losses::Losses;
 use crate::schedule::{Class, ClassSet};
 use crate::stopwatch::Stopwatch;
 use crate::thread::{Command, Exchange};
@@ -37,6 +38,7 @@ pub struct Links {
     served: ClassSet,
     /// Who caused the last event.
     last_served: Option<(LinkId, Class)>,
+    losses: Losses,
 }
 
 impl Links {
@@ -45,6 +47,7 @@ impl Links {
         Self {
             runtime,
             started: transport.instant(Moment::START),
+            losses: transport.losses.clone(),
             here: Some(Box::new(transport)),
             away: None,
             exchange: Arc::default(),
@@ -88,6 +91,11 @@ impl Links {
     /// The CPU time that its thread has used since the last call.
     pub fn take_thread_cpu(&mut self) -> Duration {
         std::mem::take(&mut self.exchange.lock().cpu)
+    }
+
+    /// The links between builders that have lost packets since the last call.
+    pub fn take_lossy(&self) -> impl Iterator<Item = LinkId> + use<> {
+        self.losses.take().into_iter()
     }
 
     /// See [`Transport::link_traffic`].

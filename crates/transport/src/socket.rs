@@ -3,15 +3,17 @@
 use std::io;
 use std::ops::Add;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use ferro_wire::LinkId;
 use tokio::io::{AsyncRead as _, AsyncWrite as _, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::delay::Delayed;
+use crate::losses::Losses;
 
 /// Bytes that crossed a socket, handshakes and encryption included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,6 +40,8 @@ impl Add for Traffic {
 pub(crate) struct Meter {
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
+    /// Where its losses are noted, if it is between builders.
+    pub(crate) watch: OnceLock<(LinkId, Losses)>,
 }
 
 impl Meter {
@@ -64,6 +68,8 @@ pub(crate) fn prepare(
     let metered = Metered {
         #[cfg(target_os = "linux")]
         resending: linux::tune(&stream),
+        #[cfg(target_os = "linux")]
+        gauge: Default::default(),
         stream,
         meter,
     };
@@ -75,6 +81,8 @@ struct Metered {
     meter: Arc<Meter>,
     #[cfg(target_os = "linux")]
     resending: linux::Resending,
+    #[cfg(target_os = "linux")]
+    gauge: crate::losses::LossGauge,
 }
 
 impl futures::AsyncRead for Metered {
@@ -87,6 +95,11 @@ impl futures::AsyncRead for Metered {
         ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
         let len = buffer.filled().len();
         self.meter.received_bytes.fetch_add(len as u64, Relaxed);
+        #[cfg(target_os = "linux")]
+        {
+            let Self { stream, gauge, meter, .. } = &mut *self;
+            meter.watch.get().into_iter().for_each(|watch| gauge.read(stream, watch));
+        }
         Poll::Ready(Ok(len))
     }
 }
@@ -101,8 +114,9 @@ impl futures::AsyncWrite for Metered {
         self.meter.sent_bytes.fetch_add(len as u64, Relaxed);
         #[cfg(target_os = "linux")]
         {
-            let Self { resending, stream, .. } = &mut *self;
+            let Self { resending, stream, gauge, meter } = &mut *self;
             resending.review(stream);
+            meter.watch.get().into_iter().for_each(|watch| gauge.read(stream, watch));
         }
         Poll::Ready(Ok(len))
     }

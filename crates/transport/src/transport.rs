@@ -25,6 +25,7 @@ use crate::handshake::{Handshake, Handshaker};
 use crate::lanes::Lanes;
 use crate::link::{Link, Step};
 use crate::listener::Listener;
+use crate::losses::Losses;
 use crate::memory::Memory;
 use crate::ready::ReadyLinks;
 use crate::schedule::{Class, ClassSet, Position, Schedule, Task};
@@ -82,6 +83,7 @@ pub struct Transport {
     ahead: AheadTotals,
     /// The traffic of links that are gone.
     past_traffic: Traffic,
+    pub(crate) losses: Losses,
 }
 
 impl Transport {
@@ -108,6 +110,7 @@ impl Transport {
             memory: Memory::new(config.max_total_bytes),
             ahead: AheadTotals::default(),
             past_traffic: Traffic::default(),
+            losses: Losses::default(),
             config,
         }
     }
@@ -498,9 +501,7 @@ impl Transport {
                 self.callers.remove(id);
                 let remote = Contact { id: peer.id, address: link.address };
                 let direction = link.direction;
-                if is_from_builder {
-                    self.note_builders_link(peer.id, id, now);
-                }
+                self.note_up(id, peer.id, is_from_builder, now);
                 Some(Event::Up { link: id, remote, direction })
             }
             Poll::Ready(Ok(Step::Received(Ok(message)))) => {
@@ -529,6 +530,15 @@ impl Transport {
         };
         self.recount(id);
         event
+    }
+
+    fn note_up(&mut self, id: LinkId, peer: NodeId, is_from_builder: bool, now: Moment) {
+        if [self.id, peer].iter().all(|end| self.config.builders.contains(end)) {
+            self.links[&id].meter.watch.get_or_init(|| (id, self.losses.clone()));
+        }
+        if is_from_builder {
+            self.note_builders_link(peer, id, now);
+        }
     }
 
     /// Brings the total of allocated bytes up to date with one link, and enforces the limits.

@@ -8,6 +8,7 @@ pub mod blocks;
 pub mod carry;
 mod codec;
 pub mod courier;
+mod errand;
 mod fingerprint;
 pub mod gossip;
 pub mod group;
@@ -20,6 +21,7 @@ pub mod snapshot;
 mod time;
 
 pub use codec::{Reader, WireError, Writer};
+pub use errand::{Errand, ErrandBytes};
 pub use fingerprint::{Fingerprint, prefix_of};
 pub use lane::Lane;
 pub use message::Message;

@@ -266,6 +266,13 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
         traffic.received_bytes as f64);
     page.add_by("ferro_peer_received_messages_total", "Messages from peers.", "kind",
         node.received_messages());
+    if let Some([received, sent]) = node.errand_bytes() {
+        page.add_by("ferro_builder_received_bytes_total", "Bytes of a builder's messages from peers.", "errand",
+            received.named());
+        page.add_by("ferro_builder_sent_bytes_total", "Bytes of its messages to peers.", "errand", sent.named());
+        page.add("ferro_builder_narrow_bytes", "What gossip may have under way while its network is full, or else 0.",
+            node.narrow_bytes().unwrap_or(0) as f64);
+    }
     page.add("ferro_peer_sent_bytes_total", "Bytes written to peer sockets.",
         traffic.sent_bytes as f64);
     page.add("ferro_gossip_offers_total", "Offers received by gossip.", gossip.offers as f64);

@@ -105,7 +105,7 @@ impl Exchange {
         let found = |is_held| if is_held { Finding::Holding } else { Finding::Lacking };
         let is_new = matches!(&request.body, Body::Parcel(_, txs) if !is_pooled(txs, cx.pool));
         // No answer to a retry or a question would be in time.
-        if cx.now < self.mesh.congested_until && !is_new && !request.is_first_copy() {
+        if self.mesh.is_congested(cx.now) && !is_new && !request.is_first_copy() {
             return self.dropped += 1;
         }
         self.signer.subscribe((link, &request), false, &mut judge.watches, cx.now);

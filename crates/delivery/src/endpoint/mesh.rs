@@ -20,7 +20,8 @@ pub(crate) struct Mesh {
     swamped: BuilderSet,
     pub is_strained: bool,
     /// Until when our own network counts as full. Receipts would then come too late to save a retry.
-    pub congested_until: Moment,
+    congested_until: Moment,
+    pub is_narrow: bool,
     /// Whether most say that theirs have lately been.
     pub is_recovering: bool,
     /// Gossip is slow past builders that withhold. So if all are late, which an attacker can bring about, it takes the
@@ -38,6 +39,7 @@ impl Mesh {
             swamped: 0,
             is_strained: false,
             congested_until: Moment::START,
+            is_narrow: false,
             is_recovering: false,
             may_rely_on_gossip: false,
         }
@@ -62,12 +64,16 @@ impl Mesh {
         self.ready = if status.is_ready { self.ready | bit } else { self.ready & !bit };
     }
 
+    pub fn is_congested(&self, now: Moment) -> bool {
+        self.is_narrow || now < self.congested_until
+    }
+
     /// The builders that a request is passed on to. Busy ones fetch payments by gossip, at their own pace. All may do
     /// so while we are congested.
     pub fn wanted_by(&self, request: &Request, now: Moment) -> BuilderSet {
         let spared = match request.is_urgent {
             true => 0,
-            false if now < self.congested_until && self.may_rely_on_gossip => BuilderSet::MAX,
+            false if self.is_congested(now) && self.may_rely_on_gossip => BuilderSet::MAX,
             false => self.spared,
         };
         request.wanted

@@ -1,16 +1,33 @@
-//! Counts the messages from peers by kind, to show what a node's packets are.
+//! Counts messages by kind, to show what a node's packets are.
 
-use ferro_wire::Message;
+use std::collections::BTreeMap;
+
+use ferro_wire::{ErrandBytes, Message};
 
 use super::Node;
+
+#[derive(Default)]
+pub(super) struct Counts {
+    received: BTreeMap<&'static str, u64>,
+    /// In and out. Only a builder counts those.
+    pub bytes: [ErrandBytes; 2],
+}
 
 impl Node {
     /// How many messages of each kind have come from peers.
     pub fn received_messages(&self) -> impl Iterator<Item = (&'static str, u64)> {
-        self.received.iter().map(|(kind, count)| (*kind, *count))
+        self.counts.received.iter().map(|(kind, count)| (*kind, *count))
+    }
+
+    /// The bytes that a builder has received, and those that it has sent.
+    pub fn errand_bytes(&self) -> Option<&[ErrandBytes; 2]> {
+        self.beacon.is_some().then_some(&self.counts.bytes)
     }
 
     pub(super) fn count_message(&mut self, message: &Message) {
+        if self.beacon.is_some() {
+            self.counts.bytes[0].add(message);
+        }
         let kind = match message {
             Message::Peer(_) => "peer",
             Message::Gossip(_) => "gossip",
@@ -21,6 +38,6 @@ impl Node {
             Message::Carry(_) => "carry",
             Message::Snapshot(_) => "snapshot",
         };
-        *self.received.entry(kind).or_default() += 1;
+        *self.counts.received.entry(kind).or_default() += 1;
     }
 }

@@ -15,6 +15,19 @@ use crate::Node;
 use crate::builders::agreed_height;
 
 impl Node {
+    /// The kernel has seen packets lost on a link.
+    pub fn note_losses(&mut self, link: LinkId) {
+        let builder = self.peers.info(link).and_then(|info| self.position_of(info.peer.id));
+        if let Some((beacon, builder)) = self.beacon.as_mut().zip(builder) {
+            beacon.congestion.note_losses(bit_of(builder));
+        }
+    }
+
+    /// See [`Congestion::narrow_bytes`](ferro_relay::Congestion::narrow_bytes).
+    pub fn narrow_bytes(&self) -> Option<u64> {
+        self.beacon.as_ref()?.congestion.narrow_bytes(self.clock.now)
+    }
+
     pub(super) fn listen_on(&mut self, peer: &Peer) {
         let builder = self.position_of(peer.id);
         self.listener.handle_peer_up(peer, builder, self.clock.now);
@@ -79,7 +92,9 @@ impl Node {
 
     pub(super) fn handle_heartbeat_timeout(&mut self) {
         if let Some(beacon) = &mut self.beacon {
-            beacon.set_late(self.delivery.is_congested(self.clock.now), self.clock.now);
+            let (now, [received, _]) = (self.clock.now, &self.counts.bytes);
+            beacon.review_network(self.delivery.fellows(beacon.fellows(), now), received, now);
+            self.delivery.set_narrow(beacon.congestion.narrow_bytes(now).is_some());
             beacon.is_behind = self.intake.is_behind();
             for link in beacon.advance(&self.pool, &mut self.outbox, self.clock.now) {
                 self.delivery.vouch(link, &mut self.outbox);

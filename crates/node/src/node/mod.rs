@@ -45,6 +45,7 @@ use ferro_wire::{Clock, Contact, LinkId, Moment};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::counting::Counts;
 use self::following::Following;
 use crate::building::Orders;
 use crate::group::Group;
@@ -61,8 +62,7 @@ pub struct Node {
     outbox: Outbox,
     outputs: VecDeque<Output>,
     peers: Peers,
-    /// How many messages of each kind have come from peers.
-    received: BTreeMap<&'static str, u64>,
+    counts: Counts,
     pool: Pool,
     pool_log: PoolLog,
     /// The tip that the chain and the pool are about to move to.
@@ -174,7 +174,7 @@ impl Node {
             clock,
             outbox: Outbox::default(),
             outputs: VecDeque::new(),
-            received: BTreeMap::new(),
+            counts: Counts::default(),
             going: GoingPrice::new(minimum, builder_count, chain.recent_prices()),
             peers,
             pool,

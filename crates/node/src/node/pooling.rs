@@ -59,6 +59,7 @@ impl Node {
             is_ready: self.is_relaying(),
             is_connecting: !trails_for.is_zero() && trails_for < BLOCK_FIRST,
             is_unanswered: !is_answered || !has_courier,
+            narrow_bytes: self.narrow_bytes(),
             roots: Roots { params: self.chain.params(), key: self.orders.key(), is_cut_off },
             pool: &mut self.pool,
             view: &self.chain,

@@ -31,6 +31,10 @@ const SAVED_ROUNDS: usize = 4;
 /// Among so many builders, in heavy traffic, each is told one in so many turns' worth by each other. It has nearly all
 /// of that from delivery, and still hears of the rest from ten of them.
 const FELLOWS_TOLD: (usize, u64) = (24, 4);
+/// A builder whose network is full tells each link one turn's worth in so many.
+const NARROW_TOLD: u64 = 16;
+/// It tells relays that its floor is this, which nothing pays.
+const MUTING_SAT_PER_KVB: u64 = 1 << 48;
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
 /// How much longer a source waits for its feed to bring a payment that most builders hold. Offers are so rare beside
@@ -112,7 +116,7 @@ impl Announcer {
     pub(super) fn add_peer(&mut self, link: LinkId, common: &Common, cx: &mut Context<'_>) {
         self.links.insert(
             link,
-            Link { told: self.listed, passes: link.0 % FELLOWS_TOLD.1, ..Link::default() },
+            Link { told: self.listed, passes: link.0 % NARROW_TOLD, ..Link::default() },
         );
         self.tell_floors(common, cx);
     }
@@ -228,8 +232,13 @@ impl Announcer {
         let next = (Excluded(self.last_told), Unbounded);
         for range in [next, (Unbounded, Included(self.last_told))] {
             for (id, link) in self.links.range_mut(range) {
-                if is_thinned && self.turns > 0 && common.neighbours[id].peer.is_builder {
-                    link.passes = (link.passes + 1) % FELLOWS_TOLD.1;
+                let one_in = match cx.narrow_bytes {
+                    Some(_) => NARROW_TOLD,
+                    None if is_thinned && common.neighbours[id].peer.is_builder => FELLOWS_TOLD.1,
+                    None => 1,
+                };
+                if one_in > 1 && self.turns > 0 {
+                    link.passes = (link.passes + 1) % one_in;
                     if link.passes != 0 {
                         link.told = self.listed;
                         continue;
@@ -248,6 +257,10 @@ impl Announcer {
         let price = is_crowded.then(|| cx.pool.price_when_full()).flatten();
         let sat_per_kvb = sat_per_kvb(price.unwrap_or(cx.pool.floor()));
         for (link, Link { told_floor_sat_per_kvb: told, .. }) in &mut self.links {
+            // Relays would only name once more what a narrow builder's fellows do.
+            let is_muted = cx.narrow_bytes.is_some()
+                && common.neighbours.get(link).is_some_and(|it| !it.peer.is_builder);
+            let sat_per_kvb = if is_muted { MUTING_SAT_PER_KVB } else { sat_per_kvb };
             // A full pool's floor creeps up with every eviction, which is not worth a message each.
             let creep = if price.is_some() { 0 } else { *told / 64 };
             if !(*told..=*told + creep).contains(&sat_per_kvb) {

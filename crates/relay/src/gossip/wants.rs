@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use ferro_wire::gossip::{Offer, Scope};
+use ferro_wire::gossip::{Magnitude, Offer, Scope};
 
 /// One peer's offer of something that we lack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,13 +42,15 @@ impl Want {
 pub(super) struct WantQueue {
     by_feerate: BTreeMap<u8, VecDeque<Want>>,
     len: usize,
+    /// From this feerate on, wants go in their order.
+    pub(super) level_from: Option<Magnitude>,
 }
 
 impl WantQueue {
     pub(super) fn push(&mut self, want: Want) {
+        let feerate = want.offer.feerate.min(self.level_from.unwrap_or(Magnitude::MAX));
         // A question about relatives takes eight times the room, and eight steps are a doubling.
-        let feerate =
-            want.offer.feerate.0.saturating_sub(if want.scope.is_some() { 24 } else { 0 });
+        let feerate = feerate.0.saturating_sub(if want.scope.is_some() { 24 } else { 0 });
         self.by_feerate.entry(feerate).or_default().push_back(want);
         self.len += 1;
     }

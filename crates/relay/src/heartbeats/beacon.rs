@@ -8,12 +8,12 @@ use ferro_chain::BuilderKey;
 use ferro_pool::Pool;
 use ferro_wire::courier::{BuilderSet, BuildersTip, Report};
 use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof, Refilled};
-use ferro_wire::{LinkId, Moment};
+use ferro_wire::{ErrandBytes, LinkId, Moment};
 
 use super::tree::Tree;
 use super::{PERIOD, WAIT_PER_LISTENER};
-use crate::Outbox;
 use crate::budget::Budget;
+use crate::{Congestion, Fellows, Outbox};
 
 /// Signatures for questions, each second and at once, and the questions that one answers. However many
 /// strangers ask, that is a millisecond of signing and 5,000 small messages a second.
@@ -31,9 +31,6 @@ const MAKING_ROOM: Duration = Duration::from_secs(2);
 /// Among more than so many, builders hear each other this often. One that lacks two fifths of the packets that it
 /// needs fills a queue of two seconds in three, so it and the others must know sooner.
 const FELLOWS: (usize, Duration) = (8, Duration::from_millis(500));
-/// A stall makes all the others late too, but only until each has been heard again. So a builder says that it is
-/// congested only after the first of these. It goes on for the second, in which all its listeners hear that.
-const CONGESTION: [Duration; 2] = [Duration::from_millis(600), Duration::from_secs(12)];
 
 /// Tells each listener of a builder's status: at once, when it changes, and every few seconds.
 #[derive(Debug)]
@@ -61,9 +58,8 @@ pub struct Beacon {
     is_ready: bool,
     /// Whether the next heartbeats say that payments wait for its processor.
     pub is_behind: bool,
-    /// Since when most other builders have been heard late, and until when heartbeats say so.
-    late_since: Option<Moment>,
-    congested_until: Moment,
+    /// Whether its network is full.
+    pub congestion: Congestion,
     next_fellows_at: Moment,
     refilled: Refilled,
     tip: BuildersTip,
@@ -97,8 +93,7 @@ impl Beacon {
             next_look_at: now,
             is_ready: false,
             is_behind: false,
-            late_since: None,
-            congested_until: now,
+            congestion: Congestion::default(),
             next_fellows_at: now,
             refilled: Refilled::Partly,
             tip,
@@ -134,14 +129,18 @@ impl Beacon {
         })
     }
 
-    /// Takes whether most other builders are heard late, which shows that this one's network is full.
-    pub fn set_late(&mut self, is_late: bool, now: Moment) {
-        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
-        if self.late_since.is_some_and(|since| now - since >= CONGESTION[0])
-            && self.has_many_fellows()
-        {
-            self.congested_until = now + CONGESTION[1];
+    /// See [`Congestion::review`]. The fellows hear at once that the network has become narrow.
+    pub fn review_network(&mut self, fellows: Fellows, received: &ErrandBytes, now: Moment) {
+        let was_wide = self.congestion.narrow_bytes(now).is_none();
+        self.congestion.review(fellows, received, now);
+        if was_wide && self.congestion.narrow_bytes(now).is_some() {
+            self.next_fellows_at = now;
         }
+    }
+
+    /// How many other builders it has gossip links to.
+    pub fn fellows(&self) -> u32 {
+        self.builder_peers.len() as u32
     }
 
     /// A peer has asked for this builder's heartbeat.
@@ -233,23 +232,14 @@ impl Beacon {
         self.sent += 1;
     }
 
-    fn has_many_fellows(&self) -> bool {
-        self.builder_peers.len() > FELLOWS.0
-    }
-
     fn fellows_at(&self) -> Moment {
-        if self.has_many_fellows() { self.next_fellows_at } else { Moment::NEVER }
-    }
-
-    /// Whether its network is full, or has lately been.
-    fn is_short_of_room(&self, now: Moment) -> bool {
-        self.late_since.is_some() || now < self.congested_until
+        if self.builder_peers.len() > FELLOWS.0 { self.next_fellows_at } else { Moment::NEVER }
     }
 
     /// Heartbeats are further apart among thousands of listeners, and to make room for rescues.
     fn period(&self, now: Moment) -> Duration {
         (WAIT_PER_LISTENER * self.listeners.len() as u32).clamp(PERIOD, LONGEST_PERIOD)
-            + MAKING_ROOM * u32::from(self.is_short_of_room(now))
+            + MAKING_ROOM * u32::from(self.congestion.is_short_of_room(now))
     }
 
     fn beats_at(&self, pool: &Pool) -> Moment {
@@ -277,7 +267,7 @@ impl Beacon {
         let looks = (LONGEST_PERIOD.as_millis() / LOOK_INTERVAL.as_millis()) as usize;
         let regular =
             self.listeners.len().div_ceil(looks).clamp(BEATS_PER_LOOK / 2, BEATS_PER_LOOK);
-        let most = if self.is_short_of_room(now) { regular } else { BEATS_PER_LOOK };
+        let most = if self.congestion.is_short_of_room(now) { regular } else { BEATS_PER_LOOK };
         let due =
             self.by_age.iter().take(most).enumerate().take_while(|(nth, (number, (_, at)))| {
                 **number < self.outdated || *nth < regular && now - *at >= self.period(now)
@@ -324,7 +314,7 @@ impl Beacon {
             snapshot,
             listeners,
             is_behind,
-            is_congested: now < self.congested_until,
+            is_congested: self.congestion.is_congested(now),
         }
     }
 }

@@ -149,8 +149,9 @@ fn fellows_hear_within_a_second_of_a_congestion_that_is_more_than_a_stall() {
     (0..39).for_each(|it| builder.beacon.handle_builder_up(LinkId(it), super::bit_of(it as u16)));
     builder.run_ms(1_000);
     let mut says_so_after = |lateness: &[bool]| {
-        for is_late in lateness {
-            builder.beacon.set_late(*is_late, builder.now);
+        for &are_late in lateness {
+            let fellows = crate::Fellows { count: 39, are_late, congested: 0 };
+            builder.beacon.review_network(fellows, &Default::default(), builder.now);
             builder.run_ms(400);
         }
         let beats = builder.beats_ms(600);

@@ -90,6 +90,19 @@ impl fmt::Display for Hosts {
             writeln!(f)?;
         }
         let kinds = BTreeSet::from_iter(self.builders.iter().flat_map(|row| row.messages.keys()));
+        let (errands, kinds): (Vec<_>, Vec<_>) = kinds.into_iter().partition(|it| it.contains(' '));
+        let minutes = BTreeSet::from_iter(self.builders.iter().map(|row| row.until_minute));
+        writeln!(f, "\nThe median builder's kB a second, in each minute")?;
+        for errand in errands {
+            write!(f, "  {errand:<20}")?;
+            for minute in &minutes {
+                let rows = self.builders.iter().filter(|row| row.until_minute == *minute);
+                let mut all = Vec::from_iter(rows.filter_map(|row| row.messages.get(errand)));
+                all.sort_unstable();
+                write!(f, "{:>7}", all.get(all.len() / 2).map_or(0, |bytes| **bytes / 1_000))?;
+            }
+            writeln!(f)?;
+        }
         writeln!(f, "\nIn a second      its host's              messages received")?;
         write!(f, "Builder minute  packets  resent Mbit in")?;
         kinds.iter().try_for_each(|kind| write!(f, "{kind:>10}"))?;

@@ -1,4 +1,4 @@
-//! Counts the messages that a builder receives, by kind and by the minute.
+//! Counts the messages that a builder receives by kind, and its bytes by errand, in each minute.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,12 @@ use super::periods::MINUTE;
 use super::record::{Entry, Record};
 use crate::Run;
 
-const SERIES: &str = "ferro_peer_received_messages_total{kind=\"";
+/// Each series, and what its names begin with in the record. Only those of bytes have a space.
+const SERIES: [(&str, &str); 3] = [
+    ("ferro_peer_received_messages_total{kind=\"", ""),
+    ("ferro_builder_received_bytes_total{errand=\"", "in "),
+    ("ferro_builder_sent_bytes_total{errand=\"", "out "),
+];
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Reads the host's `node`, which is the network's `builder`, for ever. A minute at one of whose ends
@@ -32,6 +37,8 @@ pub(super) async fn count(run: Arc<Run>, node: usize, builder: usize, record: Re
 }
 
 fn read_series(line: &str) -> Option<(String, u64)> {
-    let (kind, count) = line.strip_prefix(SERIES)?.split_once("\"} ")?;
-    Some((kind.to_owned(), count.parse::<f64>().ok()? as u64))
+    let (rest, way) =
+        SERIES.iter().find_map(|(name, way)| Some((line.strip_prefix(name)?, way)))?;
+    let (kind, count) = rest.split_once("\"} ")?;
+    Some((format!("{way}{kind}"), count.parse::<f64>().ok()? as u64))
 }

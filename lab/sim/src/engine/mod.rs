@@ -23,7 +23,7 @@ use rayon::prelude::*;
 
 pub use self::cost::Costs;
 use self::event::Scheduled;
-pub use self::host::{Errand, Host, Note, PacketCounts, Siege, Tally, Usage};
+pub use self::host::{Host, Note, PacketCounts, Siege, Tally, Usage};
 pub use self::process::{Process, Storage};
 
 /// Shards for each thread. Builders are far busier than relays, so spare shards even the load.

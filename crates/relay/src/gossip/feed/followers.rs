@@ -17,7 +17,7 @@ const SLOTS: [usize; 2] = [6, 4];
 const BATCH_BYTES: u64 = 60 << 10;
 /// Wallets that give a node more packages than this, each second and at once, are sending a herd.
 const OWN_PACKAGES: (u64, u64) = (300, 1_000);
-/// It then takes no followers for this long.
+/// It then takes no followers for this long. Nor does a builder whose network has been full.
 const HERD_LASTS: Duration = Duration::from_secs(30);
 
 pub(super) struct Followers {
@@ -83,6 +83,9 @@ impl Followers {
     }
 
     pub(super) fn dismiss_if_busy(&mut self, cx: &mut Context<'_>) {
+        if cx.narrow_bytes.is_some() {
+            self.busy_until = cx.clock.now + HERD_LASTS;
+        }
         if self.is_busy(cx.clock.now) {
             let links = std::mem::take(&mut self.links).into_keys();
             links.for_each(|link| cx.outbox.send(link, FeedMessage::Dismiss));

@@ -20,7 +20,7 @@ use self::line::Line;
 pub use self::line::PacketCounts;
 use self::scheduling::Backlog;
 pub use self::siege::Siege;
-pub use self::tally::{Errand, Tally};
+pub use self::tally::Tally;
 use super::event::{End, Event, Frame, Scheduled};
 use super::links::{Links, Wire};
 use super::{Atlas, Mail, Process, Storage};

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::engine::{Errand, PacketCounts, Tally};
+use ferro_wire::{Errand, ErrandBytes};
+
+use crate::engine::{PacketCounts, Tally};
 use crate::stage::Stage;
 use crate::trouble::{CALM_S, PERIOD_S, Trouble};
 
@@ -18,6 +20,8 @@ pub(super) struct Periods(Vec<Vec<Counts>>);
 struct Counts {
     line: PacketCounts,
     tally: Tally,
+    /// In and out.
+    bytes: [ErrandBytes; 2],
     has_queue: bool,
 }
 
@@ -27,6 +31,7 @@ impl Periods {
         let counts = (0..builders).map(|it| world.host(it)).map(|host| Counts {
             line: host.packet_counts(),
             tally: host.tally,
+            bytes: host.node().and_then(|node| node.errand_bytes().copied()).unwrap_or_default(),
             has_queue: host.line_idle_at() > world.now() + QUEUEING,
         });
         self.0.push(counts.collect());
@@ -37,10 +42,12 @@ impl Periods {
                 continue;
             }
             let rate = |count: &dyn Fn(&Counts) -> u64| self.rate(period, group.clone(), count);
-            let errands = Errand::ALL
-                .map(|it| format!("{it:?} {:.0}", rate(&|all| all.tally.0[it as usize])));
+            let errands = Errand::ALL.map(|(it, name)| {
+                let [into, out] = [0, 1].map(|way| rate(&|all| all.bytes[way].of(it)) / 1e3);
+                format!("{name} {:.0} ({into:.0}/{out:.0})", rate(&|all| all.tally.0[it as usize]))
+            });
             stage.notes.push(format!(
-                "{:2} s, {name}: {:.0} packets a second, {:.0} dropped, {:.0} dials, {} with a queue: {}",
+                "{:2} s, {name}: {:.0} packets a second, {:.0} dropped, {:.0} dials, {} with a queue. Packets (kB in/out): {}",
                 period as u64 * PERIOD_S,
                 rate(&|all| all.line.offered),
                 rate(&|all| all.line.dropped),
