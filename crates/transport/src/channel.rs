@@ -68,15 +68,20 @@ impl Channel {
             if len == 0 {
                 return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
             }
-            let (key, read) = (&mut self.opening, &mut sealed[..len]);
-            if start.is_empty() {
-                let opened = open_records(key, read, &mut take)?;
-                self.unopened.extend(&read[opened..]);
-            } else {
-                self.unopened.extend(read);
+            let (key, mut read) = (&mut self.opening, &mut sealed[..len]);
+            // Only the end of a record that has begun is copied to it. The rest is opened where it is.
+            while let start @ [_, ..] = self.unopened.waiting()
+                && !read.is_empty()
+            {
+                let missing = record_len(start).unwrap_or(PREFIX_BYTES) - start.len();
+                let (end, rest) = read.split_at_mut(missing.min(read.len()));
+                self.unopened.extend(end);
                 let opened = open_records(key, self.unopened.waiting_mut(), &mut take)?;
                 self.unopened.consume(opened);
+                read = rest;
             }
+            let opened = open_records(key, read, &mut take)?;
+            self.unopened.extend(&read[opened..]);
             Poll::Ready(Ok(()))
         })
     }
@@ -249,6 +254,22 @@ mod tests {
         let mut records = 0;
         poll_fn(|cx| node.poll_read(cx, 180, |_| records += 1)).await.unwrap();
         assert_eq!(records, 10);
+    }
+
+    #[tokio::test]
+    async fn records_come_in_order_whatever_the_reads_cut_off() {
+        let (mut sender, mut node) = pair().await;
+        let sent = Vec::from_iter((0..60).map(|len| vec![len as u8; len]));
+        for limit_bytes in 1..200 {
+            let wire: Vec<u8> = sent.iter().flat_map(|plain| seal(&mut sender, plain)).collect();
+            sender.socket.write_all(&wire).await.unwrap();
+            let mut got = Vec::new();
+            while got.len() < sent.len() {
+                let mut take = |bytes: &[u8]| got.push(bytes.to_vec());
+                poll_fn(|cx| node.poll_read(cx, limit_bytes, &mut take)).await.unwrap();
+            }
+            assert_eq!((&got, node.allocated_bytes()), (&sent, 0), "{limit_bytes}");
+        }
     }
 
     #[tokio::test]
