@@ -21,9 +21,12 @@ const READING: Duration = Duration::from_millis(100);
 /// Half a block interval. Even on a crowded machine a rush of full blocks is over sooner, and gossip must go on then.
 const LATE_TIP: Duration = Duration::from_secs(30);
 
-/// A tip is near if this many blocks at most are to be undone and connected, and these bytes of them: a full block on
-/// each side of a fork. A rush of full blocks is not, so that rescues go first then.
-const NEAR_TIP: (usize, u64) = (16, 128 << 20);
+/// A tip is near if so many blocks lead to it, and [`NEAR_BYTES`] are undone at most: a tie has ended.
+const NEAR_BLOCKS: usize = 2;
+/// It also is if both branches are no longer than this, and have that many bytes in all. A rush of full blocks is
+/// neither, so that rescues go first then.
+const SMALL_BLOCKS: u32 = 16;
+const NEAR_BYTES: u64 = 64 << 20;
 
 /// What the node remembers between looks at the chain.
 pub(super) struct Following {
@@ -75,10 +78,16 @@ impl Node {
     pub(super) fn is_next_tip_near(&self) -> bool {
         let (tree, tip, best) = (self.chain.tree(), self.chain.tip_id(), self.chain.best_header());
         let fork = tree.fork(tip, best);
-        let blocks = (tree[tip].height() + tree[best].height() - 2 * tree[fork].height()) as usize;
-        let bytes =
-            |end| tree.path(fork, end).iter().map(|id| u64::from(tree[*id].size())).sum::<u64>();
-        blocks == 1 || (2..=NEAR_TIP.0).contains(&blocks) && bytes(tip) + bytes(best) <= NEAR_TIP.1
+        if best == tip || tree[best].height() - tree[fork].height() > SMALL_BLOCKS {
+            return false;
+        }
+        let bytes = |branch: &[HeaderId]| -> u64 {
+            let sizes = branch.iter().map(|id| u64::from(tree[*id].size()));
+            sizes.map(|size| if size == 0 { NEAR_BYTES } else { size }).sum()
+        };
+        let (leaving, joining) = (tree.path(fork, tip), tree.path(fork, best));
+        let joining_bytes = if joining.len() > NEAR_BLOCKS { bytes(&joining) } else { 0 };
+        bytes(&leaving) + joining_bytes <= NEAR_BYTES
     }
 
     /// Gives the block protocol an input, and acts on what that changed.

@@ -21,8 +21,7 @@ impl Node {
             let judging_at = match work {
                 _ if !is_in_step => Moment::NEVER,
                 Work::Tip => self.saved.poll_timeout(self.tends_records(), self.agreed_height),
-                _ if self.has_fork_for(work) => Moment::START,
-                _ => self.intake.poll_work(work),
+                _ => self.intake.poll_work(work).min(self.poll_fork(work)),
             };
             judging_at.min(match work {
                 Work::Rescues => (self.peers.poll_timeout())

@@ -18,12 +18,13 @@ mod reading;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bitcoin::hashes::Hash;
 use ferro_chain::{BlockHash, BlockReader, Chain, DiskAllowance, HeaderId, Tx, prefetch};
 use ferro_pool::{Accepted, MemberOutcome, Pool};
-use ferro_wire::LinkId;
 use ferro_wire::gossip::Package;
+use ferro_wire::{LinkId, Moment};
 
 use self::backlog::Backlog;
 use self::reading::{ConfirmedSet, Found, Piece, Work};
@@ -37,6 +38,8 @@ pub const MAX_FORK_DEPTH: u32 = 24;
 const TXS_PER_JOB: u32 = 8_192;
 /// The most that one slice judges.
 const TXS_PER_SLICE: usize = 4 * prefetch::BATCH;
+/// The pause between slices at a relay that is short of time.
+const REST: Duration = Duration::from_millis(100);
 /// This many of the transactions that one fork adds to the pool are announced: a second or so of peak
 /// traffic, and so all of them when two builders have merely made a block at once.
 const ANNOUNCED_TXS: u64 = 4_096;
@@ -94,6 +97,7 @@ struct Progress {
     /// What has been read, in the block's order, and what the pool has not taken at once.
     unjudged: VecDeque<Tx>,
     backlog: Backlog,
+    rests_until: Moment,
     /// Since the peers were last synced: whether anything was found, and whether a block became whole.
     has_found: bool,
     has_whole_block: bool,
@@ -210,18 +214,27 @@ impl Forks {
         }
     }
 
-    /// Whether [`judge`](Self::judge) has work.
-    pub fn has_unjudged(&self) -> bool {
-        !self.progress.unjudged.is_empty()
+    /// When [`judge`](Self::judge) is next wanted.
+    pub fn poll_judging(&self) -> Moment {
+        if self.progress.unjudged.is_empty() { Moment::NEVER } else { self.progress.rests_until }
     }
 
-    /// Judges a slice of what has been read. Shows `keep_quiet` what is not to be announced.
+    /// Judges a slice of what has been read, if one is due. Shows `keep_quiet` what is not to be announced.
+    ///
+    /// A relay that `is_short_of_time` judges all but the best slowly. Builders have the branch from each other, and the
+    /// next block may make it ours anyway.
     pub fn judge(
         &mut self,
         intake: &mut Intake,
+        is_short_of_time: bool,
         cx: &mut intake::Context<'_>,
         mut keep_quiet: impl FnMut(&Tx),
     ) {
+        if self.poll_judging() > cx.clock.now {
+            return;
+        } else if is_short_of_time && self.progress.adopted >= ANNOUNCED_TXS {
+            self.progress.rests_until = cx.clock.now + REST;
+        }
         let (start_ops, disk) = (cx.pool.metered_ops(), DiskAllowance::new(cx.view));
         for taken in 0..TXS_PER_SLICE {
             let unjudged = &mut self.progress.unjudged;

@@ -314,6 +314,11 @@ impl Gossip {
         self.serving.serve_lists(&mut self.common, cx);
     }
 
+    /// Whether the node has lately been short of time.
+    pub fn is_behind(&self, now: Moment) -> bool {
+        self.downloads.is_behind(now)
+    }
+
     /// When the next announcements go out.
     pub fn next_tick(&self) -> Moment {
         self.ticker.next

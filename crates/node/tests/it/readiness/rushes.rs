@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use ferro_chain::ChainView;
+use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{BlockCall, Call};
 
-use super::{chain_of, layout};
+use super::{chain_of, generate, layout};
 use crate::rig::Rig;
 
 const RELAY: usize = 1;
@@ -82,6 +83,43 @@ fn blocks_cease_to_give_way_once_the_tip_is_late() {
     assert_eq!(rig.hosts[RELAY].overdue_jobs, 0);
     rush(&mut rig, 150, 300);
     assert!(rig.hosts[RELAY].overdue_jobs > 0);
+}
+
+#[test]
+fn a_small_reorganization_does_not_give_way_as_a_rush_does() {
+    let mut rig = chain_of(layout(1, 1, &[(RELAY, 0)]), 1);
+    let fork = rig.node(0).chain().tip();
+    rig.mine(0, 6);
+    rig.run_s(60);
+    let before = rig.hosts[RELAY].yielding_moves;
+    for block in rig.branch(0, fork, 7, &[]) {
+        rig.call(0, Call::Block(BlockCall::Submit(block.encode())));
+    }
+    assert!(rig.happens(10, |rig| rig.height(RELAY) == 8));
+    assert_eq!(rig.hosts[RELAY].yielding_moves, before);
+
+    let mut rig = far_relay();
+    let before = rig.hosts[RELAY].yielding_moves;
+    rush(&mut rig, 30, 300);
+    assert!(rig.hosts[RELAY].yielding_moves > before);
+}
+
+#[test]
+fn what_waits_for_a_slow_relay_s_pool_is_not_fetched_again_with_its_block() {
+    let mut rig = chain_of(layout(1, 1, &[(RELAY, 0)]), 1);
+    rig.run_s(10);
+    rig.hosts[RELAY].signature_time = Duration::from_millis(50);
+    let payment = |coin| vec![TxBuilder::new([Utxo::genesis(coin)]).fee_sat(2_000).ecdsa().build()];
+    for first in (0..2_000).step_by(100) {
+        rig.push_as_stranger(0, &Vec::from_iter((first..first + 100).map(payment)));
+        assert!(rig.happens(5, |rig| rig.node(0).pool().len() == first as usize + 100));
+    }
+    assert!(rig.happens(30, |rig| rig.node(RELAY).pool().len() > 150));
+    assert!(rig.node(RELAY).pool().len() < 400);
+    rig.call(0, generate(None));
+    assert!(rig.happens(10, |rig| rig.height(RELAY) == 2));
+    let stats = rig.node(RELAY).blocks().stats();
+    assert!(stats.transactions_matched > 1_000, "{stats:?}");
 }
 
 /// The same as [`far_relay`], with a clock that is wrong by this much.

@@ -104,6 +104,8 @@ pub struct Host {
     pub restarts_itself: bool,
     /// How many of its jobs were [`Urgency::Overdue`].
     pub overdue_jobs: usize,
+    /// How many of those that move its tip gave way to other programs.
+    pub yielding_moves: usize,
     /// How long its jobs take for each signature, one after another.
     pub signature_time: Duration,
     /// How far its wall clock is ahead of the rig's.
@@ -134,6 +136,7 @@ impl Rig {
             may_restart: false,
             wants_restart: false,
             overdue_jobs: 0,
+            yielding_moves: 0,
             restarts_itself: true,
             signature_time: Duration::ZERO,
             clock_error_ms: 0,
@@ -321,9 +324,11 @@ impl Rig {
     }
 
     fn run_job(&mut self, index: usize, job: Job) {
-        let is_overdue = self.node(index).urgency_of(&job) == Urgency::Overdue;
+        let urgency = self.node(index).urgency_of(&job);
         let (host, mut done_at) = (&mut self.hosts[index], self.now);
-        host.overdue_jobs += usize::from(is_overdue);
+        host.overdue_jobs += usize::from(urgency == Urgency::Overdue);
+        host.yielding_moves +=
+            usize::from(urgency == Urgency::Usual && format!("{job:?}").contains("ChainJob::Move"));
         if host.is_chain_hung && format!("{job:?}").contains("ChainJob::Save") {
             return;
         }

@@ -73,6 +73,18 @@ fn a_rival_block_s_packages_are_put_together_again_and_spread() {
 }
 
 #[test]
+fn a_relay_that_is_short_of_time_takes_the_best_of_a_rival_block_at_once_and_the_rest_slowly() {
+    let mut mesh = Mesh::new(1);
+    let block: Vec<Tx> = (0..12_000).map(|coin| payment(coin, 500)).collect();
+    mesh.members[0].is_short_of_time = true;
+    tie(&mut mesh, (0, &[]), (9, &block));
+    mesh.run_ms(500);
+    assert!(mesh.holds(0, &[&block[4_000]]) && mesh.members[0].pool.len() < 5_000);
+    mesh.run_ms(20_000);
+    assert_eq!(mesh.members[0].pool.len(), block.len());
+}
+
+#[test]
 fn a_child_crosses_the_tie_with_a_parent_that_confirmed_alone_and_pays_nothing() {
     let mut mesh = Mesh::line(2);
     let parent = [payment(0, 0)];

@@ -29,6 +29,7 @@ pub(super) struct Member {
     /// It gets round to its timer only once in this many milliseconds.
     pub(super) timer_ms: u64,
     pub(super) is_connecting: bool,
+    pub(super) is_short_of_time: bool,
     view: MemoryView,
     outbox: Outbox,
 }
@@ -77,6 +78,7 @@ impl Mesh {
             job_ms: 1,
             timer_ms: 1,
             is_connecting: false,
+            is_short_of_time: false,
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
@@ -244,7 +246,9 @@ impl Mesh {
                 }
                 if member.gossip.poll_feed() <= self.now {
                     self.drive(index, Gossip::take_feed);
-                } else if member.intake.poll_timeout() <= self.now || member.forks.has_unjudged() {
+                } else if member.intake.poll_timeout() <= self.now
+                    || member.forks.poll_judging() <= self.now
+                {
                     self.drive(index, |_, _| {});
                 }
             }
@@ -254,6 +258,7 @@ impl Mesh {
 
     /// Does what a node does around each call into gossip, and gives the intake one slice.
     pub(super) fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
+        let is_short_of_time = self.members[index].is_short_of_time;
         let Member { pool, gossip, intake, forks, view, outbox, jobs, is_connecting, .. } =
             &mut self.members[index];
         let (is_connecting, is_unanswered) = (*is_connecting, !self.has_receipts);
@@ -278,7 +283,7 @@ impl Mesh {
             },
         );
         let mut judging = intake::Context { clock, pool, view, outbox };
-        forks.judge(intake, &mut judging, |tx| gossip.keep_quiet(tx));
+        forks.judge(intake, is_short_of_time, &mut judging, |tx| gossip.keep_quiet(tx));
         intake.handle_timeout(&mut judging);
         let (of_forks, verdicts): (Vec<_>, Vec<_>) =
             intake.take_verdicts().into_iter().partition(|verdict| verdict.origin == Origin::Fork);
