@@ -323,7 +323,10 @@ impl Hands {
         let size = Magnitude::of(package.iter().map(|tx| u64::from(tx.size())).sum());
         let offer = Offer { id, feerate: Magnitude::of(sat_per_vbyte * 1000), size };
         self.tally.note("packages_offered", 1);
-        self.send(link, GossipMessage::Announce { again: false, offers: vec![offer] });
+        self.send(
+            link,
+            GossipMessage::Announce { again: false, is_fed: false, offers: vec![offer] },
+        );
     }
 
     pub(super) fn send(&mut self, link: LinkId, message: impl Into<Message>) {

@@ -119,7 +119,10 @@ impl Collisions {
         for link in hands.links(Use::Listen) {
             if link != from && !twins.is_empty() {
                 hands.tally.note("offers_invented", twins.len() as u64);
-                hands.send(link, GossipMessage::Announce { again: false, offers: twins.clone() });
+                hands.send(
+                    link,
+                    GossipMessage::Announce { again: false, is_fed: false, offers: twins.clone() },
+                );
             }
         }
     }

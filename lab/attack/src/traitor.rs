@@ -93,7 +93,8 @@ impl Traitor {
             let offer = Offer { id, feerate: Magnitude::of(1 << 20), size: Magnitude::of(300) };
             for link in self.open.clone() {
                 self.tally.note("offers_invented", 1);
-                let bluff = GossipMessage::Announce { again: false, offers: vec![offer] };
+                let bluff =
+                    GossipMessage::Announce { again: false, is_fed: false, offers: vec![offer] };
                 self.send(link, bluff.into());
             }
         }

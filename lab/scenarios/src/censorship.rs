@@ -117,7 +117,7 @@ async fn close_against_the_clock(stage: &mut Stage, channel: &Channel) -> Result
 fn announcement(ids: impl IntoIterator<Item = ShortId>) -> GossipMessage {
     let (feerate, size) = (Magnitude::of(1_000_000), Magnitude::of(300));
     let offers = ids.into_iter().map(|id| Offer { feerate, size, id }).collect();
-    GossipMessage::Announce { again: false, offers }
+    GossipMessage::Announce { again: false, is_fed: false, offers }
 }
 
 /// `tx` with another witness on its last input. The txid stays the same.

@@ -296,7 +296,9 @@ impl Network {
         let (first, stride) = self.wallet_spacing();
         settings.pool.max_vbytes =
             if index < self.builders { plan.builder_pool_vbytes() } else { plan.pool_vbytes() };
-        settings.courier.enabled = plan.courier;
+        let lacks_courier = |every| index >= self.builders && index.is_multiple_of(every);
+        settings.courier.enabled =
+            plan.courier && !plan.no_courier_every.is_some_and(lacks_courier);
         settings.courier.warm_from_start = index >= first && (index - first).is_multiple_of(stride);
         if plan.scenario == Scenario::Census {
             settings.courier.enabled &= has_courier(index, self.builders);

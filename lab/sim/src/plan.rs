@@ -68,6 +68,12 @@ pub struct Plan {
     #[arg(long, default_value = "on", action = clap::ArgAction::Set)]
     #[arg(value_parser = on_or_off())]
     pub courier: bool,
+    /// Every Nth relay has no courier
+    #[arg(long, value_name = "N", value_parser = at_least_one::<usize>)]
+    pub no_courier_every: Option<usize>,
+    /// Every other relay's main loop is N times slower, in the second and third fifths of the traffic
+    #[arg(long, value_name = "N", value_parser = at_least_one::<u32>)]
+    pub starve: Option<u32>,
     /// Break every node on purpose, to see that the checks notice
     #[arg(long)]
     pub plant: Option<Planted>,

@@ -292,8 +292,10 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     page.add("ferro_feed_followers", "Peers that get this node's batches.", feed.followers as f64);
     page.add("ferro_feed_misses_total", "Packages that an audit brought, and the feed should have.",
         gossip.audit_finds as f64);
+    page.add("ferro_feed_sheddings_total", "Times that the node was so far behind that it dropped batches.",
+        gossip.sheddings as f64);
     page.add_by("ferro_feed_partings_total", "Times that the node left its upstream.", "reason",
-        ["blameless", "overflow", "stale", "late", "junk", "withholding"]
+        ["blameless", "stale", "late", "junk", "withholding"]
             .map(|reason| (reason, gossip.partings.get(reason).copied().unwrap_or(0))));
     page.add_by("ferro_sync_passes_total", "Passes through a peer's pool.", "cause",
         std::iter::zip(PassCause::NAMES, gossip.passes));

@@ -50,6 +50,7 @@ impl Node {
             Effect::Package { id, contents, is_new } => {
                 if is_new {
                     self.gossip.note_own_package(now);
+                    self.gossip.hold_own(&contents.txs, id, &self.pool, now);
                 }
                 self.drive_delivery(|delivery, cx| delivery.keep_package(id, contents, is_new, cx));
             }

@@ -243,7 +243,11 @@ impl Crowd {
         let (id, size) = (SALT.short_id(&tx), Magnitude::of(tx.size().into()));
         let offers = vec![Offer { id, feerate: Magnitude::MAX, size }];
         let link = self.links[&host][turn as usize % self.links[&host].len()];
-        assert!(rig.say_on(host, link, GossipMessage::Announce { again: false, offers }));
+        assert!(rig.say_on(
+            host,
+            link,
+            GossipMessage::Announce { again: false, is_fed: false, offers }
+        ));
         self.stock.insert((host, id.prefix, id.tag), tx);
     }
 

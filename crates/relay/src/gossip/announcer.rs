@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::time::Duration;
 
 use ferro_chain::Tx;
@@ -28,6 +28,9 @@ const ROUND_TICKS: usize = 10;
 const LEAST_TURNS: usize = 2;
 /// Unused turns are saved for this many rounds, so sparse traffic does not wait at all.
 const SAVED_ROUNDS: usize = 4;
+/// Links that have a feed get a turn in so many ticks between them, with as many saved. A message costs both ends more
+/// than a thousand offers in it, and attackers can see to it that something is always overdue.
+const FED_TICKS: usize = 3;
 /// Among so many builders, in heavy traffic, each is told one in so many turns' worth by each other. It has nearly all
 /// of that from delivery, and still hears of the rest from ten of them.
 const FELLOWS_TOLD: (usize, u64) = (24, 4);
@@ -58,6 +61,8 @@ const PUSH_GAP: Duration = Duration::from_millis(10);
 pub(super) struct Announcer {
     is_builder: bool,
     pub(super) is_besieged: bool,
+    /// Whether this is a builder whose batches reach nobody.
+    pub(super) has_no_feed: bool,
     links: BTreeMap<LinkId, Link>,
     /// What is yet to be listed, each with whether it is to be offered even if it has a child in its chunk.
     backlog: Vec<(TxKey, bool)>,
@@ -68,6 +73,9 @@ pub(super) struct Announcer {
     /// The turns that may be taken now, and the link that had the last.
     turns: usize,
     last_told: LinkId,
+    /// The ticks saved for the turns of links that have a feed, and the link that had the last of those.
+    fed_ticks: usize,
+    last_fed_told: LinkId,
     /// What is to be offered again on this tip.
     pub(super) reminders: Vec<TxKey>,
     next_push: Moment,
@@ -101,12 +109,15 @@ impl Announcer {
         Self {
             is_builder,
             is_besieged: false,
+            has_no_feed: false,
             links,
             backlog,
             lanes,
             listed,
             turns,
             last_told,
+            fed_ticks: usize::MAX / 2,
+            last_fed_told: last_told,
             reminders,
             next_push: now,
             has_invitations,
@@ -164,18 +175,25 @@ impl Announcer {
         }
     }
 
-    /// Offers a pooled transaction to those who have not been told of it. One with a `way` is left to their feeds.
-    pub(super) fn offer<'a>(
+    /// Offers what the feed has brought to those whose own feeds will not.
+    pub(super) fn offer_fed<'a>(
         &mut self,
         key: TxKey,
         tx: &Tx,
-        way: Option<Way>,
         inventory: &'a mut Inventory,
     ) -> &'a mut Recent {
-        let again = way.is_some() && inventory.refusals.contains(Fingerprint::of(tx));
+        let again = inventory.refusals.contains(Fingerprint::of(tx));
         let recent = self.queue(key, tx, again, inventory);
-        recent.is_left_to_feed = way.is_some();
+        recent.is_left_to_feed = true;
         recent
+    }
+
+    /// Offers what was left to the feeds as overdue. That is news even to those who have it.
+    pub(super) fn press(&mut self, key: TxKey, tx: &Tx, inventory: &mut Inventory) {
+        let recent = self.queue(key, tx, false, inventory);
+        if std::mem::take(&mut recent.is_left_to_feed) {
+            recent.known = 0;
+        }
     }
 
     /// The position in the log up to which all is listed.
@@ -229,9 +247,12 @@ impl Announcer {
         let fellows = || common.neighbours.values().filter(|it| it.peer.is_builder).count();
         let is_thinned =
             self.is_builder && !is_hurried && self.turns <= share && fellows() >= FELLOWS_TOLD.0;
-        let next = (Excluded(self.last_told), Unbounded);
-        for range in [next, (Unbounded, Included(self.last_told))] {
+        self.tell_fed(common, cx);
+        for range in round_from(self.last_told) {
             for (id, link) in self.links.range_mut(range) {
+                if !self.is_besieged && common.neighbours[id].is_fed() {
+                    continue;
+                }
                 let one_in = match cx.narrow_bytes {
                     Some(_) => NARROW_TOLD,
                     None if is_thinned && common.neighbours[id].peer.is_builder => FELLOWS_TOLD.1,
@@ -246,6 +267,20 @@ impl Announcer {
                 }
                 if (is_hurried || self.turns > 0) && link.tell(*id, self.listed, common, cx) {
                     (self.turns, self.last_told) = (self.turns.saturating_sub(1), *id);
+                }
+            }
+        }
+    }
+
+    fn tell_fed(&mut self, common: &mut Common, cx: &mut Context<'_>) {
+        self.fed_ticks = (self.fed_ticks + 1).min(FED_TICKS * SAVED_ROUNDS * self.links.len());
+        for range in round_from(self.last_fed_told) {
+            for (id, link) in self.links.range_mut(range) {
+                if self.fed_ticks >= FED_TICKS
+                    && common.neighbours[id].is_fed()
+                    && link.tell(*id, self.listed, common, cx)
+                {
+                    (self.fed_ticks, self.last_fed_told) = (self.fed_ticks - FED_TICKS, *id);
                 }
             }
         }
@@ -286,23 +321,29 @@ impl Announcer {
         recent
     }
 
-    /// Stops hiding the payments that a neighbour has offered, or whose time is up.
+    /// Stops hiding the payments that a neighbour has offered, or whose time is up. One that most builders hold is left
+    /// to the feeds, unless ours `should_be_prompt` and has failed to bring it.
     pub(super) fn reveal(
         &mut self,
-        is_fed: bool,
+        (is_fed, should_be_prompt): (bool, bool),
         Common { inventory, sketcher, .. }: &mut Common,
         cx: &Context<'_>,
     ) {
         let now = cx.clock.now;
         inventory.hidden.retain(|fingerprint, &mut Hidden { key, parcel, until }| {
             let is_coming = || is_fed && now < until + FEED_WAIT && (cx.is_delivered)(parcel);
-            let stays = (now < until || is_coming())
-                && inventory.recent.find(*fingerprint).is_some_and(|recent| recent.known == 0);
-            if !stays && cx.pool.tx(key).is_some() {
+            let recent = inventory.recent.find(*fingerprint);
+            if (now < until || is_coming()) && recent.as_ref().is_some_and(|it| it.known == 0) {
+                return true;
+            }
+            if cx.pool.tx(key).is_some() {
+                if let Some(recent) = recent.filter(|_| !should_be_prompt) {
+                    recent.is_left_to_feed |= (cx.is_delivered)(parcel);
+                }
                 sketcher.set_digest(key, fingerprint.digest);
                 self.backlog.push((key, false));
             }
-            stays
+            false
         });
     }
 
@@ -357,7 +398,7 @@ impl Announcer {
         let entry = recent.touch(fingerprint, self.listed);
         (entry.key, entry.listing) = (Some(key), Some(listing));
         // All that a builder lists goes into its batches, but in a siege its one honest peer may follow another.
-        entry.is_left_to_feed |= self.is_builder && !self.is_besieged;
+        entry.is_left_to_feed |= self.is_builder && !self.is_besieged && !self.has_no_feed;
         for key in packing::ancestors_in_chunk(key, pool) {
             paid_for.insert(key);
             if let Some(ancestor) = pool.tx(key).and_then(|tx| recent.find(Fingerprint::of(tx))) {
@@ -381,6 +422,11 @@ impl Announcer {
     }
 }
 
+/// All links, from the one after this.
+fn round_from(last: LinkId) -> [(Bound<LinkId>, Bound<LinkId>); 2] {
+    [(Excluded(last), Unbounded), (Unbounded, Included(last))]
+}
+
 impl Link {
     /// Offers or pushes what the neighbour does not know of, up to the position `end`. Says whether there was any.
     fn tell(
@@ -391,7 +437,7 @@ impl Link {
         cx: &mut Context<'_>,
     ) -> bool {
         let Some(neighbour) = common.neighbours.get_mut(&link) else { return false };
-        let (mut offers, mut pushed): ([Vec<Offer>; 2], Vec<TxKey>) = Default::default();
+        let (mut offers, mut pushed): ([Vec<Offer>; 3], Vec<TxKey>) = Default::default();
         let mut room_bytes = self.invited_bytes.min(PUSH_BYTES);
         for recent in common.inventory.recent.range(std::mem::replace(&mut self.told, end)..end) {
             let (Some(key), Some(listing)) = (recent.key, recent.listing) else { continue };
@@ -409,7 +455,8 @@ impl Link {
                 pushed.push(key);
             } else {
                 let id = neighbour.our_salt.shorten(recent.fingerprint);
-                offers[usize::from(recent.again)].push(listing.offer(id));
+                let is_fed = recent.is_left_to_feed && neighbour.knows_feeds;
+                offers[if recent.again { 2 } else { usize::from(is_fed) }].push(listing.offer(id));
             }
         }
         let (mut packages, mut bytes) = (Vec::new(), 0);
@@ -430,9 +477,11 @@ impl Link {
         if !packages.is_empty() {
             cx.outbox.send(link, GossipMessage::Push(packages));
         }
-        for (offers, again) in offers.iter().zip([false, true]) {
+        for (offers, (again, is_fed)) in
+            offers.iter().zip([(false, false), (false, true), (true, false)])
+        {
             for offers in offers.chunks(MAX_ITEMS).map(<[_]>::to_vec) {
-                cx.outbox.send(link, GossipMessage::Announce { again, offers });
+                cx.outbox.send(link, GossipMessage::Announce { again, is_fed, offers });
             }
         }
         bytes > 0 || offers.iter().any(|offers| !offers.is_empty())

@@ -53,6 +53,8 @@ pub struct Roots<'a> {
     pub key: Option<&'a BuilderKey>,
     /// Whether it has lost its usual way to them: its courier's links, or without a courier its carriers' receipts.
     pub is_cut_off: bool,
+    /// Whether most of them have lately failed to answer for a parcel in time.
+    pub lacks_receipts: bool,
 }
 
 /// What the parts have in common: who the neighbours are, and who has which transaction.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
-use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude};
+use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude, ShortId};
 use ferro_wire::{LinkId, Moment};
 
 use super::context::{Common, Context};
@@ -93,6 +93,11 @@ impl Downloads {
         self.suppliers.get(&link)?.judging.get(&token).map(|request| request.want.source)
     }
 
+    /// Whether some peer has been asked for this, and its answer not yet judged.
+    pub(super) fn is_asked(&self, id: ShortId) -> bool {
+        self.in_flight.asked.contains_key(&id.prefix)
+    }
+
     /// The most that any one peer may give the pool to judge at a time.
     pub(super) fn slice_bytes(&self) -> u64 {
         if self.is_yielding { 0 } else { self.widest_bytes }
@@ -167,8 +172,10 @@ impl Downloads {
             _ if supplier.window.record(now) == Record::Bad => -1,
             neighbour => i32::from(neighbour.stats.accepted + neighbour.stats.sound_names > 0),
         };
-        self.is_besieged =
-            feed.is_besieged(now) || self.suppliers.iter().map(vote).sum::<i32>() < 0;
+        // Peers on crowded hosts are late too. That does no harm while both the feed and the receipts come.
+        let needs_peers = !feed.is_fed() || cx.is_unanswered;
+        self.is_besieged = feed.is_besieged(now)
+            || needs_peers && self.suppliers.iter().map(vote).sum::<i32>() < 0;
         let awaits_us = |(link, supplier): (&LinkId, &Supplier)| {
             !common.neighbours[link].is_stranger() && supplier.window.is_trickle()
         };

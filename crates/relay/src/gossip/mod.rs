@@ -359,10 +359,14 @@ impl Gossip {
             (_, GossipMessage::Route { hops, millis }) => {
                 self.routes.handle_claim(link, Route { millis, hops });
             }
-            (_, GossipMessage::Announce { again, offers }) => {
-                let source = if again { Source::Again } else { Source::Fresh };
-                self.echo_offers(link, &offers, cx);
-                self.take_offers(link, &offers, source, cx);
+            (_, GossipMessage::Announce { again, is_fed, offers }) => {
+                let source = if is_fed { Source::LeftToFeeds } else { Source::Fresh };
+                self.take_announcement(
+                    link,
+                    offers,
+                    if again { Source::Again } else { source },
+                    cx,
+                );
             }
             (_, GossipMessage::Page { end, offers }) => self.take_page(link, end, &offers, cx)?,
             (_, GossipMessage::Deliver(packages)) => {
@@ -465,8 +469,10 @@ impl Gossip {
         if !std::mem::replace(&mut self.announcer.is_besieged, is_besieged) && is_besieged {
             self.stop_trusting_feeds(cx);
         }
-        let is_holding = self.release_held(cx.pool, now);
-        self.announcer.reveal(self.feed.is_fed(), &mut self.common, cx);
+        let is_holding = self.release_held(cx);
+        self.announcer.has_no_feed = self.is_builder_without_feed(cx);
+        let awaits_feed = self.feed.is_fed() && !self.downloads.is_behind(now);
+        self.announcer.reveal((self.feed.is_fed(), awaits_feed), &mut self.common, cx);
         self.announcer.tick(self.downloads.is_hurried(), &mut self.common, cx);
         let feed_due = self.tick_feed(late_by, cx);
         let is_feeding = is_holding || self.is_feed_busy();

@@ -22,6 +22,8 @@ pub(super) struct Neighbour {
     pub(super) floor_sat_per_kvb: u64,
     /// Its feed brings what pays this or more, so that is not offered to it.
     pub(super) offered_below_sat_per_kvb: u64,
+    /// Whether it is a relay with that feature, and so has a use for hearing what is left to the feeds.
+    pub(super) knows_feeds: bool,
     pub(super) stats: PeerStats,
     /// What we have lately offered it, less what it has fetched. That much is free for it to fetch.
     pub(super) credit_bytes: u64,
@@ -37,9 +39,15 @@ impl Neighbour {
             their_salt,
             floor_sat_per_kvb,
             offered_below_sat_per_kvb: u64::MAX,
+            knows_feeds: false,
             stats,
             credit_bytes,
         }
+    }
+
+    /// Whether it has a feed, at least for what pays enough.
+    pub(super) fn is_fed(&self) -> bool {
+        self.offered_below_sat_per_kvb != u64::MAX
     }
 
     /// Whether anyone could have opened this link: we did not choose it, and it is no builder.

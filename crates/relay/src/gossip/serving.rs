@@ -188,7 +188,7 @@ impl Serving {
         let paid_bytes = list.add_spenders(&mut client.coins);
         if !list.offers.is_empty() {
             let offers = std::mem::take(&mut list.offers);
-            cx.outbox.send(link, GossipMessage::Announce { again: true, offers });
+            cx.outbox.send(link, GossipMessage::Announce { again: true, is_fed: false, offers });
         }
         let is_level = |height| height == cx.view.tip().height || cx.forks.is_ruled_out(link);
         // A builder is never kept waiting, nor a probe. A routine page is short.

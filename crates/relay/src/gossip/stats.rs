@@ -33,6 +33,8 @@ pub struct GossipStats {
     pub pauses: u64,
     /// Packages that an audit brought, and the feed should have.
     pub audit_finds: u64,
+    /// Times that it was too far behind its feed, and dropped the oldest batches.
+    pub sheddings: u64,
     /// Times that the node left its upstream, by reason.
     pub partings: BTreeMap<&'static str, u64>,
 }

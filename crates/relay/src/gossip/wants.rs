@@ -20,6 +20,10 @@ pub(super) struct Want {
 pub(super) enum Source {
     /// It was announced or pushed as new.
     Fresh,
+    /// It was announced as new, by a peer that leaves it to the feeds.
+    LeftToFeeds,
+    /// It was announced a while ago, and our feed has not brought it since.
+    Deferred,
     /// It was announced as restored, so a refusal that we remember may be out of date.
     Again,
     /// It was on a page of a pool sync.
@@ -28,6 +32,13 @@ pub(super) enum Source {
     Feed,
     /// It was named in an audit, and our upstream should have brought it.
     Audit,
+}
+
+impl Source {
+    /// Whether the peer has only just accepted it.
+    pub(super) fn is_new(self) -> bool {
+        matches!(self, Self::Fresh | Self::LeftToFeeds)
+    }
 }
 
 impl Want {

@@ -58,6 +58,8 @@ pub struct Stamp {
     pub signature: [u8; 64],
     /// The highest floor on the way from there.
     pub floor: Magnitude,
+    /// The ages of the backlogs on that way, together, in tenths of a second. It overtakes what is in those.
+    pub lag_tenths: u8,
     /// A random name for each relay on that way.
     pub path: Vec<u32>,
 }
@@ -66,7 +68,7 @@ impl Stamp {
     /// Signs one.
     pub fn new(key: &BuilderKey, millis: u64, floor: Magnitude) -> Self {
         let signature = key.sign_bytes(&signed_bytes(millis));
-        Self { builder: key.index(), millis, signature, floor, path: Vec::new() }
+        Self { builder: key.index(), millis, signature, floor, lag_tenths: 0, path: Vec::new() }
     }
 
     /// Checks the signature.
@@ -80,13 +82,14 @@ impl Stamp {
             millis: reader.u64()?,
             signature: reader.array()?,
             floor: Magnitude(reader.u8()?),
+            lag_tenths: reader.u8()?,
             path: reader.list(MAX_PATH, Reader::u32)?,
         })
     }
 
     fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
         writer.u16(self.builder).u64(self.millis).bytes(&self.signature).u8(self.floor.0);
-        writer.list(&self.path, |writer, name| writer.u32(*name))
+        writer.u8(self.lag_tenths).list(&self.path, |writer, name| writer.u32(*name))
     }
 }
 

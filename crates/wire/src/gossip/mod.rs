@@ -50,6 +50,9 @@ pub enum GossipMessage {
         /// These were offered before and have since been restored, so an earlier refusal of them
         /// may be out of date.
         again: bool,
+        /// The sender leaves these to the feeds, and offers them only because the receiver's will not do. Only a peer
+        /// with [that feature](crate::peers::Features::FEED) is told so.
+        is_fed: bool,
         /// One for each transaction that has no child in its chunk.
         offers: Vec<Offer>,
     },
@@ -154,10 +157,12 @@ impl GossipMessage {
         Ok(match reader.u8()? {
             0 => Self::Open(Salt(reader.u64()?)),
             1 => Self::Floor { sat_per_kvb: reader.varint()? },
-            2 => Self::Announce {
-                again: reader.flag()?,
-                offers: reader.list(MAX_ITEMS, read_offer)?,
-            },
+            2 => {
+                let flags = Some(reader.u8()?).filter(|flags| *flags < 4);
+                let flags = flags.ok_or(WireError::Invalid("flag"))?;
+                let offers = reader.list(MAX_ITEMS, read_offer)?;
+                Self::Announce { again: flags & 1 != 0, is_fed: flags & 2 != 0, offers }
+            }
             3 => {
                 Self::Fetch { whole_chunks: reader.flag()?, ids: reader.list(MAX_ITEMS, read_id)? }
             }
@@ -196,7 +201,9 @@ impl GossipMessage {
             Self::Feed(message) => message.write(writer),
             Self::Open(salt) => writer.u8(0).u64(salt.0),
             Self::Floor { sat_per_kvb } => writer.u8(1).varint(*sat_per_kvb),
-            Self::Announce { again, offers } => writer.u8(2).flag(*again).list(offers, write_offer),
+            Self::Announce { again, is_fed, offers } => {
+                writer.u8(2).u8(u8::from(*again) | u8::from(*is_fed) << 1).list(offers, write_offer)
+            }
             Self::Fetch { whole_chunks, ids } => {
                 writer.u8(3).flag(*whole_chunks).list(ids, write_id)
             }
@@ -286,7 +293,8 @@ mod tests {
             feerate: Magnitude(0),
             size: Magnitude(0),
         };
-        let announce = |tag| GossipMessage::Announce { again: false, offers: vec![offer(tag)] };
+        let announce =
+            |tag| GossipMessage::Announce { again: false, is_fed: true, offers: vec![offer(tag)] };
         let others =
             [GossipMessage::Push(vec![vec![tx; 3].into()]), GossipMessage::Invite(Magnitude(9))];
         for message in (0..3).map(announce).chain(others).map(Message::from) {

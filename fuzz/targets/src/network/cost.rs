@@ -155,12 +155,12 @@ impl Trial {
             6 => {
                 let txs = bulk::package(pooled, 64, choices);
                 let offers = txs.last().map(|tx| offer(SALT.short_id(tx))).into_iter().collect();
-                let announce = GossipMessage::Announce { again: false, offers };
+                let announce = announcement(false, offers);
                 return vec![announce.into(), GossipMessage::Deliver(vec![txs.into()]).into()];
             }
             7 => match choices.below(3) {
-                0 => GossipMessage::Announce { again: choices.flag(), offers: unknown() }.into(),
-                1 => GossipMessage::Announce { again: true, offers: unknown() }.into(),
+                0 => announcement(choices.flag(), unknown()).into(),
+                1 => announcement(true, unknown()).into(),
                 _ => GossipMessage::Page { end: PageEnd::More(Magnitude::MAX), offers: unknown() }
                     .into(),
             },
@@ -256,4 +256,8 @@ fn encode(message: &Message) -> Vec<u8> {
 fn name_of(message: &Message) -> String {
     let text = format!("{message:?}");
     text.split(|letter: char| !letter.is_alphabetic()).take(2).collect::<Vec<_>>().join("::")
+}
+
+fn announcement(again: bool, offers: Vec<Offer>) -> GossipMessage {
+    GossipMessage::Announce { again, is_fed: false, offers }
 }

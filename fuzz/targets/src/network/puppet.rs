@@ -247,8 +247,14 @@ impl World {
             14 => GossipMessage::Invite(Magnitude(choices.byte())),
             15 => self.eager(choices),
             18 => GossipMessage::Invite(Magnitude(0)),
-            19 => GossipMessage::Announce { again: true, offers: self.offers(choices) },
-            _ => GossipMessage::Announce { again: choices.flag(), offers: self.offers(choices) },
+            19 => {
+                GossipMessage::Announce { again: true, is_fed: false, offers: self.offers(choices) }
+            }
+            _ => GossipMessage::Announce {
+                again: choices.flag(),
+                is_fed: false,
+                offers: self.offers(choices),
+            },
         }
     }
 

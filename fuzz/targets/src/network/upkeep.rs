@@ -61,7 +61,10 @@ impl World {
             4 => SnapshotMessage::WantOffer(choices.number() as u32).into(),
             5 => SnapshotMessage::WantPiece([choices.byte(); 32]).into(),
             0 => GossipMessage::Undone { tip: 0 }.into(),
-            1 => GossipMessage::Announce { again: true, offers: self.offers(choices) }.into(),
+            1 => {
+                GossipMessage::Announce { again: true, is_fed: false, offers: self.offers(choices) }
+                    .into()
+            }
             2 => self.request(choices).into(),
             _ => self.heartbeat_message(choices).into(),
         }

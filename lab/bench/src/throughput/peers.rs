@@ -105,7 +105,7 @@ impl Feeder {
         fresh.sort_by_key(|item| Reverse(item.sat_per_kvb));
         for items in fresh.chunks(MAX_ITEMS) {
             let offers = items.iter().map(|item| item.offer).collect();
-            self.link.send(GossipMessage::Announce { again: false, offers });
+            self.link.send(GossipMessage::Announce { again: false, is_fed: false, offers });
         }
         self.announced = due;
     }

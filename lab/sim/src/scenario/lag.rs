@@ -9,6 +9,7 @@ use ferro_node::Node;
 use rand::Rng;
 
 use super::Script;
+use super::gossip_costs::survey;
 use crate::stage::{Stage, have_arrived, holds};
 
 /// The relays' pools are looked at this often, so a lag is rounded up to this.
@@ -17,15 +18,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const PROBE_EVERY: Duration = Duration::from_millis(370);
 /// No pool may trail by this much, whatever its upstream does.
 const LONGEST: Duration = Duration::from_secs(10);
-/// Each reason for leaving an upstream, and its figure.
-const PARTINGS: [(&str, &str); 6] = [
-    ("blameless", "upstreams_left_blameless"),
-    ("overflow", "upstreams_left_for_overflow"),
-    ("stale", "upstreams_left_stale"),
-    ("late", "upstreams_left_late"),
-    ("junk", "upstreams_left_for_junk"),
-    ("withholding", "upstreams_left_withholding"),
-];
 
 #[derive(Default)]
 pub(super) struct Lag {
@@ -115,21 +107,4 @@ fn note_shape(stage: &mut Stage) {
     let hops = Vec::from_iter(hops.into_iter().flatten());
     stage.figures.insert("hops_mean", hops.iter().sum::<f64>() / hops.len().max(1) as f64);
     stage.figures.insert("hops_max", hops.into_iter().fold(0.0, f64::max));
-    let stats = survey(stage, |node| node.gossip().stats().clone());
-    for (why, figure) in PARTINGS {
-        let partings = stats.iter().filter_map(|stats| stats.partings.get(why));
-        stage.figures.insert(figure, partings.sum::<u64>() as f64);
-    }
-    let offers: u64 = stats.iter().map(|it| it.offers).sum();
-    let accepted: u64 = stats.iter().map(|it| it.accepted).sum();
-    stage.figures.insert("offers_per_tx", offers as f64 / accepted.max(1) as f64);
-}
-
-/// Looks at every honest relay.
-fn survey<T: Send>(stage: &mut Stage, look: impl Fn(&Node) -> T + Sync) -> Vec<T> {
-    let relays = stage.network.builders..stage.network.nodes;
-    let world = &mut stage.network.world;
-    let found =
-        world.survey(|index, host| host.node().filter(|_| relays.contains(&index)).map(&look));
-    found.into_iter().flatten().collect()
 }

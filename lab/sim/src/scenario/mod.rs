@@ -4,6 +4,7 @@ mod bait;
 mod census;
 mod faults;
 mod full_pools;
+mod gossip_costs;
 mod group;
 mod healing;
 mod lag;
@@ -23,6 +24,7 @@ use self::bait::Bait;
 use self::census::Census;
 use self::faults::Faults;
 use self::full_pools::FullPools;
+use self::gossip_costs::GossipCosts;
 use self::group::Group;
 use self::healing::Healing;
 use self::lag::Lag;
@@ -74,6 +76,9 @@ impl Scenario {
             Self::Squeeze => scripts.push(Box::new(Squeeze::default())),
             Self::Census => scripts.push(Box::new(Census::default())),
             _ => {}
+        }
+        if !self.has_faults() && self != Self::Census {
+            scripts.push(Box::new(GossipCosts::default()));
         }
         if self.has_selective_droppers() {
             scripts.push(Box::new(Payments::new(10)));

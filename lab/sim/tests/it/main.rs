@@ -98,6 +98,14 @@ fn feeds_reach_nearly_every_relay_from_a_cold_start_and_hostile_upstreams_are_le
     }
 }
 
+/// Rescues, and relays without a courier, once had every relay offered each transaction four times.
+#[test]
+fn a_fed_relay_gets_each_transaction_once_and_few_offers_beside_wallets_and_an_exit() {
+    let size = "--nodes 60 --builders 4 --tx-per-s 300 --exits-per-s 25 --seconds 8";
+    let figures = assert_passes(&format!("feeds {size} --no-courier-every 5")).figures;
+    assert!(figures["bodies_per_tx"] < 1.15 && figures["offers_per_tx"] < 1.0, "{figures:?}");
+}
+
 /// Gossip let such spies name 88% of the sources.
 #[test]
 fn carriers_hide_a_payments_source_from_most_spies() {

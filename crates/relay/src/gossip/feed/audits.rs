@@ -3,38 +3,32 @@
 //! The receiver looks the names up, keeps no state, and fetches what it lacks. So one honest peer brings whatever an
 //! upstream leaves out, or only another root has. Heights are not compared, so a block holds up no audit.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_pool::TxKey;
 use ferro_wire::gossip::feed::FeedMessage;
 use ferro_wire::gossip::{MAX_PAGE_OFFERS, Magnitude, Offer};
-use ferro_wire::{Fingerprint, LinkId, Moment};
+use ferro_wire::{Fingerprint, Moment};
 
-use super::Feed;
-use super::backlog::Backlog;
 use crate::gossip::neighbour::Neighbour;
 use crate::gossip::packing::Listing;
-use crate::gossip::wants::Source;
 use crate::gossip::{Context, Gossip, PassCause};
 
 /// By this age, every sound feed has brought a transaction.
 pub(in crate::gossip) const RIPE: Duration = Duration::from_secs(3);
 const AUDIT_EVERY: Duration = Duration::from_secs(3);
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// The names that the log holds, and the messages that a chosen peer and a stranger can have waiting. Any more are left to a pool sync.
+/// By this age it has been named.
+pub(super) const AUDITED_BY: Duration = RIPE.saturating_add(AUDIT_EVERY);
+/// The names that the log holds. Any more are left to a pool sync.
 const MAX_NAMES: usize = 1 << 17;
-const MAX_QUEUED: [usize; 2] = [24, 4];
 
 #[derive(Default)]
 pub(super) struct Audits {
     /// What has been passed on and not yet named, oldest first.
     log: VecDeque<Named>,
     due: Moment,
-    /// What the neighbours have named, and is yet to be looked up, each with when it came.
-    queued: BTreeMap<LinkId, VecDeque<(Moment, Vec<Offer>)>>,
-    last_served: Option<LinkId>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,49 +46,6 @@ impl Audits {
         if self.log.len() < MAX_NAMES {
             self.log.push_back(Named { key, fingerprint: Fingerprint::of(tx), feerate, size, at });
         }
-    }
-
-    /// Says whether there was room.
-    pub(super) fn queue(&mut self, from: &Neighbour, offers: Vec<Offer>, now: Moment) -> bool {
-        let queued = self.queued.entry(from.peer.link).or_default();
-        let has_room = queued.len() < MAX_QUEUED[usize::from(from.is_stranger())];
-        queued.extend(has_room.then_some((now, offers)));
-        has_room
-    }
-
-    /// Whether one came before then.
-    pub(super) fn has_due(&self, until: Moment) -> bool {
-        self.due_links(until).next().is_some()
-    }
-
-    pub(super) fn remove_peer(&mut self, link: LinkId) {
-        self.queued.remove(&link);
-    }
-
-    fn due_links(&self, until: Moment) -> impl Iterator<Item = LinkId> {
-        let is_due = move |(at, _): &(Moment, _)| *at < until;
-        self.queued.iter().filter(move |(_, it)| it.front().is_some_and(is_due)).map(|(it, _)| *it)
-    }
-
-    /// One message. The links take turns.
-    fn take(&mut self, until: Moment) -> Option<(LinkId, Vec<Offer>)> {
-        let link = self.due_links(until).min_by_key(|it| Some(*it) <= self.last_served)?;
-        self.last_served = Some(link);
-        let queued = self.queued.get_mut(&link)?;
-        let (_, offers) = queued.pop_front()?;
-        if queued.is_empty() {
-            self.queued.remove(&link);
-        }
-        Some((link, offers))
-    }
-}
-
-impl Feed {
-    /// An audit waits for the batches that came before it, or it would find all that is in our own backlog. It waits only
-    /// briefly for signatures, of which an upstream could send more than we can verify.
-    pub(super) fn audits_due_until(&self) -> Moment {
-        let Backlog { fresh, slow } = &self.backlog;
-        fresh.oldest().min(slow.oldest().max(self.ticked_at.earlier_by(LONGEST_WAIT)))
     }
 }
 
@@ -132,34 +83,15 @@ impl Gossip {
         if cx.clock.now < self.feed.reoffered_until {
             return;
         }
-        self.feed.reoffered_until = cx.clock.now + RIPE + AUDIT_EVERY;
+        self.feed.reoffered_until = cx.clock.now + AUDITED_BY;
         for &Named { key, .. } in &self.feed.audits.log {
             if let Some(tx) = cx.pool.tx(key) {
-                self.announcer.offer(key, tx, None, &mut self.common.inventory);
+                self.announcer.press(key, tx, &mut self.common.inventory);
             }
         }
         let is_fed = self.feed.is_fed();
         for link in self.feed.members.keys().filter(|_| is_fed) {
             self.sync.note_missed(*link, PassCause::Siege, cx.clock.now);
-        }
-    }
-
-    /// Looks up a slice of the names that have come, and asks for those that we lack.
-    pub(super) fn look_up_audit(&mut self, cx: &mut Context<'_>) {
-        let until = self.feed.audits_due_until();
-        let Some((link, offers)) = self.feed.audits.take(until) else { return };
-        let (salt, sketcher) = (self.common.neighbours[&link].salt(), &self.common.sketcher);
-        let prefixes = Vec::from_iter(offers.iter().map(|offer| offer.id.prefix));
-        let lacking = cx.pool.unknown_prefixes(&prefixes, |at, index| {
-            let fingerprint = Fingerprint { prefix: prefixes[at], digest: sketcher.digest(index) };
-            salt.shorten(fingerprint) == offers[at].id
-        });
-        let held = offers.len() - lacking.len();
-        self.downloads.fetcher(link, &mut self.common, cx).note_sound_names(held);
-        if !lacking.is_empty() {
-            let lacking = Vec::from_iter(lacking.into_iter().map(|at| offers[at]));
-            self.take_offers(link, &lacking, Source::Audit, cx);
-            self.ticker.wake(cx.clock.now);
         }
     }
 }

@@ -10,15 +10,18 @@ use std::time::Duration;
 use ferro_wire::gossip::{Package, bytes_of};
 use ferro_wire::{LinkId, Moment};
 
+/// The longest that a plain package waits.
+pub(super) const OLDEST: Duration = Duration::from_secs(20);
 /// What each line may hold, and for how long. On a crowded host, the first outlasts a burst and a block, and the
-/// second a herd. Past that the node cannot judge everything, and offers bring it the best first.
-const LIMITS: [(u64, Duration); 2] =
-    [(32 << 20, Duration::from_secs(20)), (24 << 20, Duration::from_secs(60))];
+/// second a herd. Past that the node cannot judge everything.
+const LIMITS: [(u64, Duration); 2] = [(32 << 20, OLDEST), (24 << 20, Duration::from_secs(60))];
 
 #[derive(Default)]
 pub(super) struct Backlog {
     pub(super) fresh: Line,
     pub(super) slow: Line,
+    /// Something has been dropped, and a pool sync must find it once there is time.
+    pub(super) has_shed: bool,
 }
 
 #[derive(Default)]
@@ -43,9 +46,20 @@ impl Backlog {
         self.fresh.oldest().min(self.slow.oldest())
     }
 
-    pub(super) fn has_overflowed(&self, now: Moment) -> bool {
-        let mut lines = [&self.fresh, &self.slow].into_iter().zip(LIMITS);
-        lines.any(|(line, (bytes, wait))| line.bytes > bytes || now - line.oldest() > wait)
+    /// Drops the older half of a line that is over a limit, much of which a block will bring. Returns when the
+    /// newest of that came.
+    pub(super) fn shed(&mut self, now: Moment) -> Option<Moment> {
+        let mut until = None;
+        for (line, (bytes, wait)) in [&mut self.fresh, &mut self.slow].into_iter().zip(LIMITS) {
+            if line.bytes <= bytes && now - line.oldest() <= wait {
+                continue;
+            }
+            while line.bytes > bytes / 2 || now - line.oldest() > wait / 2 {
+                until = until.max(line.link().and_then(|link| line.pop(link)).map(|it| it.at));
+            }
+        }
+        self.has_shed |= until.is_some();
+        until
     }
 
     /// Says whether the link had brought any of it.

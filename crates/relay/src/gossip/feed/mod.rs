@@ -8,8 +8,9 @@
 //! | `taking` | Has the pool judge that, as fast as the node has time for. |
 //! | `followers` | Gives out this node's slots, and sends them batches. |
 //! | `passing` | Makes a builder's batches, and passes on a relay's. |
-//! | `audits` | Names what has been passed on, some seconds later, and looks up what others name. |
-//! | `outside` | Decides when what came another way is offered to those who have a feed. |
+//! | `audits` | Names what has been passed on, some seconds later. |
+//! | `inbox` | Looks up what others have named or offered, once the feed should have brought it. |
+//! | `outside` | Decides what is offered to those who have a feed, and which offers they take up at once. |
 //!
 //! The feed only ever takes the place of offers. A node tells its neighbours from which feerate on it needs none,
 //! and takes that back while it has a doubt. It goes on following meanwhile, so that its own followers lose nothing.
@@ -17,6 +18,7 @@
 mod audits;
 mod backlog;
 mod followers;
+mod inbox;
 mod misses;
 mod outside;
 mod passing;
@@ -37,9 +39,11 @@ use self::audits::Audits;
 pub(super) use self::audits::RIPE;
 use self::backlog::Backlog;
 use self::followers::Followers;
+use self::inbox::Inbox;
 use self::outside::Outside;
 use self::passing::Sealing;
 use self::upstream::Following;
+use super::wants::Source;
 use super::{Context, Gossip, MESSAGE_COST_BYTES, PassCause};
 use crate::{Budget, Direction};
 
@@ -64,11 +68,9 @@ pub struct FeedStatus {
 enum Parting {
     /// It has no room, or we are catching up.
     Blameless,
-    /// It sends more than we can judge.
-    Overflow,
     /// Its stamps are old, or have come through us.
     Stale,
-    /// Audits bring most packages before it does.
+    /// Audits bring most packages before it does, or it says that it is far behind.
     Late,
     Withholding,
     Junk,
@@ -84,10 +86,10 @@ pub(super) struct Feed {
     followers: Followers,
     sealing: Sealing,
     audits: Audits,
+    inbox: Inbox,
     outside: Outside,
     /// What we last told the neighbours that our feed brings.
     fed_from: Magnitude,
-    ticked_at: Moment,
     /// A siege that begins again before this has nothing offered once more.
     reoffered_until: Moment,
 }
@@ -118,9 +120,9 @@ impl Feed {
             followers: Followers::new(is_builder, now),
             sealing: Sealing::new(now),
             audits: Audits::default(),
-            outside: Outside::default(),
+            inbox: Inbox::default(),
+            outside: Outside::new(now),
             fed_from: Magnitude::MAX,
-            ticked_at: now,
             reoffered_until: now,
         }
     }
@@ -130,7 +132,7 @@ impl Feed {
         self.following.remove_peer(link);
         self.backlog.forget(link);
         self.followers.remove(link);
-        self.audits.remove_peer(link);
+        self.inbox.remove_peer(link);
         self.outside.remove_peer(link);
     }
 
@@ -172,10 +174,11 @@ impl Feed {
 impl Gossip {
     /// Takes what a neighbour has named in its greeting, and whether the operator has added it.
     pub fn handle_features(&mut self, link: LinkId, features: Features, is_added: bool) {
-        let neighbour = self.common.neighbours.get(&link);
+        let neighbour = self.common.neighbours.get_mut(&link);
         let Some(neighbour) = neighbour.filter(|_| features.contains(Features::FEED)) else {
             return;
         };
+        neighbour.knows_feeds = !neighbour.peer.is_builder;
         let member = Member {
             standing: Standing::UNFED,
             told: Standing::UNFED,
@@ -234,16 +237,10 @@ impl Gossip {
             }
             // These were on their way when we left.
             FeedMessage::Dismiss | FeedMessage::Batch { .. } => {}
-            FeedMessage::Audit(offers) => {
-                if !(cx.is_ready && feed.audits.queue(&self.common.neighbours[&link], offers, now))
-                {
-                    self.sync.note_missed(
-                        link,
-                        if cx.is_ready { PassCause::Dropped } else { PassCause::Absence },
-                        now,
-                    );
-                }
+            FeedMessage::Audit(offers) if cx.is_ready => {
+                feed.inbox.queue(&self.common.neighbours[&link], (Source::Audit, offers), now);
             }
+            FeedMessage::Audit(_) => self.sync.note_missed(link, PassCause::Absence, now),
         }
         Ok(())
     }
@@ -258,14 +255,12 @@ impl Gossip {
 
     /// Whether the feed needs the next tick.
     pub(super) fn is_feed_busy(&self) -> bool {
-        self.has_unsent_batch()
-            || self.feed.backlog.bytes() > 0
-            || self.feed.audits.has_due(Moment::NEVER)
+        self.has_unsent_batch() || self.feed.backlog.bytes() > 0 || !self.feed.inbox.is_empty()
     }
 
     /// Does what is due, at a tick that may itself be late. Returns when it next wants one.
     pub(super) fn tick_feed(&mut self, late_by: Duration, cx: &mut Context<'_>) -> Moment {
-        self.feed.ticked_at = cx.clock.now;
+        self.review_inbox(cx.clock.now);
         if !self.feed.is_on || self.feed.members.is_empty() && !self.feed.is_fed() {
             self.feed.sealing.skip_to(self.announcer.listed());
             return Moment::NEVER;
@@ -279,6 +274,7 @@ impl Gossip {
         if !self.feed.is_builder && cx.is_ready {
             self.choose_upstream(cx);
         }
+        self.catch_up_on_shed(cx.clock.now);
         self.flush_overdue(cx);
         self.feed.followers.dismiss_if_busy(cx);
         self.tell_standing(cx);
@@ -288,6 +284,11 @@ impl Gossip {
     /// A builder that hears no other signs no stamps. Only relays join it to them, and those must then take offers.
     fn root_key<'a>(&self, cx: &Context<'a>) -> Option<&'a BuilderKey> {
         cx.roots.key.filter(|_| !cx.roots.is_cut_off || self.downloads.is_behind(cx.clock.now))
+    }
+
+    /// Whether this is a builder that gives no feed, so that nothing of its own can be left to one.
+    pub(super) fn is_builder_without_feed(&self, cx: &Context<'_>) -> bool {
+        self.feed.is_builder && self.root_key(cx).is_none()
     }
 
     /// Our distance from our root, if we have a feed to give.
@@ -301,11 +302,16 @@ impl Gossip {
     fn tell_standing(&mut self, cx: &mut Context<'_>) {
         let (hops, now) = (self.own_hops(cx), cx.clock.now);
         let Feed { members, following, followers, fed_from, is_builder, .. } = &mut self.feed;
-        let has_doubt = following.is_stale() || self.downloads.is_besieged || cx.roots.is_cut_off;
+        let is_besieged =
+            now < following.besieged_until || self.downloads.is_besieged && cx.roots.lacks_receipts;
+        let has_doubt = following.is_stale() || is_besieged || cx.roots.is_cut_off;
         let former = std::mem::replace(fed_from, following.fed_from(floor_of(cx.pool), now));
-        // An overload looks like each of those, and offers would add to it. The audits still cover us.
-        if has_doubt && !self.downloads.is_behind(now) {
-            *fed_from = Magnitude::MAX;
+        // An overload looks like each of those, and offers would add to it. The audits still cover us, also
+        // from one upstream to the next.
+        if !self.downloads.is_behind(now) {
+            *fed_from = if has_doubt { Magnitude::MAX } else { *fed_from };
+        } else if *fed_from == Magnitude::MAX && following.is_changing(now) {
+            *fed_from = former;
         }
         if former != Magnitude::MAX && *fed_from == Magnitude::MAX {
             self.sync.resume_routine(now);
@@ -314,7 +320,8 @@ impl Gossip {
             // Nobody follows a stranger.
             let may_follow_us =
                 *is_builder || self.common.neighbours[link].peer.direction == Direction::Inbound;
-            let hops = hops.filter(|_| may_follow_us && followers.has_room_for(member.is_chosen));
+            let has_room = followers.has_room_for(member.is_chosen);
+            let hops = hops.filter(|_| may_follow_us && has_room && !following.is_lagging());
             let standing = Standing { fed_from: *fed_from, hops };
             if std::mem::replace(&mut member.told, standing) != standing {
                 cx.outbox.send(*link, FeedMessage::Standing(standing));

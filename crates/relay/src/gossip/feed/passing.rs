@@ -31,6 +31,8 @@ pub(super) struct Sealing {
     /// At a builder, the position in the announcer's log up to which all has been sent.
     sealed: usize,
     stamp_due: Moment,
+    /// The wall clock at the first stamp, and when that was. A clock that is set back must not make a whole feed stale.
+    epoch: Option<(u64, Moment)>,
     early_batches: Budget,
     /// At a relay, whether the last tick found something unsent.
     is_overdue: bool,
@@ -41,6 +43,7 @@ impl Sealing {
         Self {
             sealed: 0,
             stamp_due: now,
+            epoch: None,
             early_batches: budget(EARLY_BATCHES, now),
             is_overdue: false,
         }
@@ -125,7 +128,9 @@ impl Gossip {
         }
         if is_due {
             self.feed.sealing.stamp_due = now + STAMP_EVERY;
-            let sign = |key| Box::new(Stamp::new(key, cx.clock.unix_ms, floor_of(cx.pool)));
+            let (first_ms, since) = *self.feed.sealing.epoch.get_or_insert((cx.clock.unix_ms, now));
+            let millis = first_ms + (now - since).as_millis() as u64;
+            let sign = |key| Box::new(Stamp::new(key, millis, floor_of(cx.pool)));
             let stamp = self.root_key(cx).map(sign);
             self.feed.followers.send(stamp, &self.common, cx.outbox);
         }
@@ -133,7 +138,8 @@ impl Gossip {
     }
 
     fn flush(&mut self, cx: &mut Context<'_>) {
-        let stamp = self.feed.following.take_stamp(floor_of(cx.pool));
+        let lag = cx.clock.now - self.feed.backlog.fresh.oldest();
+        let stamp = self.feed.following.take_stamp(floor_of(cx.pool), lag);
         self.feed.followers.send(stamp, &self.common, cx.outbox);
         self.feed.sealing.is_overdue = false;
     }
@@ -180,7 +186,7 @@ impl Gossip {
                 self.common.sketcher.set_digest(key, fingerprint.digest);
             }
             if (is_new || was_hidden) && sat_per_kvb < bar {
-                self.announcer.offer(key, tx, Some(Way::Fed), inventory).known |= bit;
+                self.announcer.offer_fed(key, tx, inventory).known |= bit;
             }
         }
     }

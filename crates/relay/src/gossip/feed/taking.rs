@@ -25,7 +25,7 @@ impl Gossip {
         let backlog = &self.feed.backlog;
         let has_work = !backlog.fresh.is_empty()
             || backlog.slow.link().is_some_and(|link| self.downloads.judging(link) < MAX_JUDGING)
-            || self.feed.audits.has_due(self.feed.audits_due_until());
+            || self.feed.inbox.has_due(backlog);
         if has_work && self.downloads.slice_bytes() > 0 { Moment::START } else { Moment::NEVER }
     }
 
@@ -34,9 +34,9 @@ impl Gossip {
         self.feed.backlog.fresh.packages().chain(self.feed.backlog.slow.packages()).flatten()
     }
 
-    /// Judges a slice of what the upstream has sent, and of the audits. The pool must be in step with the chain.
+    /// Judges a slice of what the upstream has sent, and of the inbox. The pool must be in step with the chain.
     pub fn take_feed(&mut self, cx: &mut Context<'_>) {
-        self.look_up_audit(cx);
+        self.read_inbox(cx);
         if let Some(link) = self.feed.backlog.fresh.link() {
             self.take_fresh(link, cx);
         }
@@ -95,9 +95,17 @@ impl Gossip {
             if is_pooled {
                 fetcher.note_fed(&package, None);
                 self.pass_on((link, 0), &package, false, cx);
+            } else if is_confirmed(&package, fetcher.cx) {
+                fetcher.note_fed(&package, None);
+                fetcher.neighbour.stats.wasted_bytes += bytes_of(&package);
             } else {
                 fetcher.take_unasked(package, Source::Feed);
             }
         }
     }
+}
+
+/// Whether a block has overtaken a package. The intake would take it for an orphan, and ask for its parents.
+fn is_confirmed(txs: &[Tx], cx: &Context<'_>) -> bool {
+    txs.last().is_some_and(|tx| cx.view.confirmed_height(&tx.txid()).is_some())
 }

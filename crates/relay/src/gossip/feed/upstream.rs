@@ -9,7 +9,8 @@ use ferro_wire::gossip::feed::{FeedMessage, MAX_PATH, Stamp};
 use ferro_wire::gossip::{Magnitude, Package};
 use ferro_wire::{LinkId, Moment};
 
-use super::backlog::Arrival;
+use super::audits::AUDITED_BY;
+use super::backlog::{Arrival, OLDEST};
 use super::misses::Misses;
 use super::{Parting, budget};
 use crate::Budget;
@@ -33,8 +34,11 @@ const WASTED_BYTES: u64 = 8 << 20;
 const STAMP_BYTES: u64 = 4 << 10;
 /// Audits still name what came before an upstream's time, or before a floor fell, for this long.
 const AUDITS_TRAIL: Duration = Duration::from_secs(8);
-/// After an overflow, the node takes only offers for this long.
-const REST: Duration = Duration::from_secs(5);
+/// A feed that says it trails by the first of these is offered to nobody. At the second it is left, if there is another.
+const LAGGING: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
+/// A node that is short of time goes on this long without offers, from one upstream to the next. It also waits this long
+/// for one that is stale, since the fault may be its own.
+const CHANGE_OVER: Duration = Duration::from_secs(6);
 /// A second failed audit within this time is a siege, which lasts for half as long.
 const SIEGE: Duration = Duration::from_secs(60);
 /// For how long a peer with no strike is not asked again. Each strike makes that four times longer, up to this many.
@@ -44,8 +48,8 @@ pub(super) struct Following {
     /// This node's name in paths.
     name: u32,
     pub(super) upstream: Option<Upstream>,
-    /// Nobody is followed until then.
-    rests_until: Moment,
+    /// When the last stamp came, of any upstream.
+    heard_at: Moment,
     /// Our former followers may still claim a feed until then, so only peers with at most these hops are asked.
     descendants: (Moment, u8),
     audit_failed_at: Option<Moment>,
@@ -62,6 +66,10 @@ pub(super) struct Upstream {
     began_at: Moment,
     /// Its last stamp, and when that would have come if it had been as quick as the quickest.
     last: Option<(Box<Stamp>, Moment)>,
+    /// What that said of the backlogs above us, and what we last said with our own.
+    lag: (Duration, Duration),
+    /// Until then it may have shed what it was too far behind to judge, which is not withholding.
+    excused_until: Moment,
     /// Whether our followers have yet to get that.
     has_news: bool,
     /// The highest floor lately, ours or the feed's, and until when that counts.
@@ -74,9 +82,8 @@ pub(super) struct Upstream {
 
 impl Following {
     pub(super) fn new(name: u32) -> Self {
-        let (upstream, rests_until, descendants, audit_failed_at, besieged_until) =
-            Default::default();
-        Self { name, upstream, rests_until, descendants, audit_failed_at, besieged_until }
+        let (upstream, heard_at, descendants, audit_failed_at, besieged_until) = Default::default();
+        Self { name, upstream, heard_at, descendants, audit_failed_at, besieged_until }
     }
 
     pub(super) fn link(&self) -> Option<LinkId> {
@@ -90,6 +97,22 @@ impl Following {
 
     pub(super) fn is_stale(&self) -> bool {
         self.upstream.as_ref().is_some_and(|upstream| upstream.is_stale)
+    }
+
+    /// By its own word, the upstream has brought all that its root had then.
+    pub(super) fn brought_until(&self) -> Option<Moment> {
+        let (stamp, due_at) = self.upstream.as_ref()?.last.as_ref()?;
+        Some(due_at.earlier_by(lag_of(stamp)))
+    }
+
+    /// Whether a follower would be better off elsewhere.
+    pub(super) fn is_lagging(&self) -> bool {
+        self.upstream.as_ref().is_some_and(|upstream| upstream.lag.1 > LAGGING[0])
+    }
+
+    /// Whether we had a feed so lately that the next may be about to begin.
+    pub(super) fn is_changing(&self, now: Moment) -> bool {
+        now < self.heard_at + CHANGE_OVER
     }
 
     /// Our hops, if our stamps are fresh and their paths have room for this node.
@@ -125,14 +148,16 @@ impl Following {
         upstream.map_or(Magnitude::MAX, |upstream| above(upstream.highest_floor.0))
     }
 
-    /// The stamp for our followers, once for each that has come.
-    pub(super) fn take_stamp(&mut self, floor: Magnitude) -> Option<Box<Stamp>> {
+    /// The stamp for our followers, once for each that has come. Our own backlog is `lag` old.
+    pub(super) fn take_stamp(&mut self, floor: Magnitude, lag: Duration) -> Option<Box<Stamp>> {
         let upstream = self.upstream.as_mut()?;
+        upstream.lag.1 = upstream.lag.0 + lag;
         let (stamp, _) =
             upstream.last.as_ref().filter(|_| std::mem::take(&mut upstream.has_news))?;
         let mut stamp = Some(stamp.clone()).filter(|stamp| stamp.path.len() < MAX_PATH)?;
         stamp.path.push(self.name);
         stamp.floor = stamp.floor.max(floor);
+        stamp.lag_tenths = (upstream.lag.1.as_millis() / 100).try_into().unwrap_or(u8::MAX);
         Some(stamp)
     }
 
@@ -171,6 +196,10 @@ impl Upstream {
             }
             _ => now,
         };
+        self.lag.0 = lag_of(&stamp);
+        if self.lag.0 > OLDEST / 2 {
+            self.excused_until = now + OLDEST;
+        }
         self.began_at = self.began_at.min(now);
         self.fresh_until = self.fresh_until.max(due_at + FRESH_FOR);
         (self.last, self.has_news) = (Some((stamp, due_at)), true);
@@ -185,7 +214,8 @@ impl Gossip {
         stamp: Option<Box<Stamp>>,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
-        let (Following { name, upstream, .. }, now) = (&mut self.feed.following, cx.clock.now);
+        let Following { name, upstream, heard_at, .. } = &mut self.feed.following;
+        let now = cx.clock.now;
         let Some(upstream) = upstream else { return Ok(()) };
         if packages.iter().any(Package::is_empty) {
             return Err("an empty package in a batch");
@@ -194,9 +224,14 @@ impl Gossip {
         for package in packages {
             backlog.fresh.push(Arrival { link, at: now, package });
         }
+        // Offers would cost more, and so would fetching what the audits name of this.
+        if let Some(until) = backlog.shed(now) {
+            self.feed.inbox.forget_audits(until + AUDITED_BY);
+            self.common.stats.sheddings += 1;
+        }
+        *heard_at = if stamp.is_some() { now } else { *heard_at };
         let parting = match stamp {
             Some(stamp) if !stamp.is_genuine(cx.roots.params) => return Err("a forged stamp"),
-            _ if backlog.has_overflowed(now) => Some(Parting::Overflow),
             Some(stamp) if stamp.path.contains(name) => Some(Parting::Stale),
             Some(_) if !upstream.waste.try_spend(STAMP_BYTES, now) => Some(Parting::Junk),
             stamp => {
@@ -218,7 +253,9 @@ impl Gossip {
         cx: &Context<'_>,
     ) -> Option<Parting> {
         let now = cx.clock.now;
-        let has_other = self.feed.following.is_stale() && self.best_candidate(now).is_some();
+        let (has_other, is_behind) =
+            (self.best_candidate(now).is_some(), self.downloads.is_behind(now));
+        let brought_until = self.feed.following.brought_until().unwrap_or(now);
         let upstream = self.feed.following.upstream.as_mut()?;
         if late_by > STALL.0 && !upstream.is_stale {
             upstream.fresh_until = upstream.fresh_until.max(now + STALL.1);
@@ -226,16 +263,34 @@ impl Gossip {
         upstream.is_stale = now >= upstream.fresh_until;
         let marks = &self.common.inventory.marks;
         let was_brought = |key| Some(marks.way(key, cx.pool.tx(key)?).is_some_and(Way::is_brought));
-        let judged_until = self.feed.backlog.judged_until().min(now);
+        let judged_until = self.feed.backlog.judged_until().min(brought_until);
         let patience = match upstream.last {
-            Some(_) => PATIENCE[usize::from(!has_other)],
+            Some(_) if !has_other => PATIENCE[1],
+            Some(_) if is_behind => CHANGE_OVER,
+            Some(_) => PATIENCE[0],
             None => Duration::ZERO,
         };
-        match () {
-            () if now >= upstream.fresh_until + patience => Some(Parting::Stale),
-            () if !cx.is_ready => Some(Parting::Blameless),
-            () if upstream.is_stale => None,
-            () => upstream.misses.review(was_brought, judged_until),
+        let parting = match () {
+            () if now >= upstream.fresh_until + patience => Parting::Stale,
+            () if !cx.is_ready => Parting::Blameless,
+            () if upstream.is_stale => return None,
+            () if upstream.lag.0 > LAGGING[1] && has_other && !is_behind => Parting::Late,
+            () => match upstream.misses.review(was_brought, judged_until)? {
+                Parting::Withholding if now < upstream.excused_until => Parting::Late,
+                parting => parting,
+            },
+        };
+        // Audits bring what a late one has yet to, and cost less than offers.
+        (parting != Parting::Late || has_other).then_some(parting)
+    }
+
+    /// Looks for what the backlog has shed, once there is time.
+    pub(super) fn catch_up_on_shed(&mut self, now: Moment) {
+        let has_time = self.feed.backlog.fresh.is_empty() && self.downloads.slice_bytes() > 0;
+        if let Some(link) = self.feed.following.link().filter(|_| has_time)
+            && std::mem::take(&mut self.feed.backlog.has_shed)
+        {
+            self.sync.note_missed(link, PassCause::Dropped, now);
         }
     }
 
@@ -259,8 +314,8 @@ impl Gossip {
 
     /// Asks that one, if we follow none.
     pub(super) fn choose_upstream(&mut self, cx: &mut Context<'_>) {
-        let (following, now) = (&self.feed.following, cx.clock.now);
-        if following.upstream.is_some() || now < following.rests_until {
+        let now = cx.clock.now;
+        if self.feed.following.upstream.is_some() {
             return;
         }
         let Some(link) = self.best_candidate(now) else { return };
@@ -272,6 +327,8 @@ impl Gossip {
             is_stale: false,
             began_at: Moment::NEVER,
             last: None,
+            lag: Default::default(),
+            excused_until: Moment::START,
             has_news: false,
             highest_floor: Default::default(),
             waste: budget((UNASKED.chosen.0, WASTED_BYTES), now),
@@ -280,7 +337,7 @@ impl Gossip {
         });
     }
 
-    /// Returns to offers at once. Our own followers stay, since another upstream is usually found before they notice.
+    /// Returns to offers, unless the node is short of time. Our own followers stay, since another upstream is usually found before they notice.
     pub(super) fn leave_upstream(&mut self, parting: Parting, cx: &mut Context<'_>) {
         let (following, now) = (&mut self.feed.following, cx.clock.now);
         if let Some(hops) = following.hops().filter(|_| self.feed.followers.count() > 0) {
@@ -289,15 +346,11 @@ impl Gossip {
         let Some(Upstream { link, since, .. }) = following.upstream.take() else { return };
         let (strikes, name) = match parting {
             Parting::Blameless => (0, "blameless"),
-            Parting::Overflow => (0, "overflow"),
             Parting::Stale => (1, "stale"),
             Parting::Late => (1, "late"),
             Parting::Junk => (2, "junk"),
             Parting::Withholding => (3, "withholding"),
         };
-        if parting == Parting::Overflow {
-            following.rests_until = now + REST;
-        }
         if parting == Parting::Withholding
             && following.audit_failed_at.replace(now).is_some_and(|at| now - at < SIEGE)
         {
@@ -308,7 +361,7 @@ impl Gossip {
             member.strikes = (former + strikes).min(SHUNNING.1);
             member.shunned_until = now + SHUNNING.0 * 4_u32.pow(member.strikes);
         }
-        if (strikes > 1 || parting == Parting::Overflow) && self.feed.backlog.forget(link) {
+        if strikes > 1 && self.feed.backlog.forget(link) {
             self.sync.note_missed(link, PassCause::Dropped, now);
         }
         tracing::debug!(link = link.0, why = name, "left the feed");
@@ -317,4 +370,8 @@ impl Gossip {
         self.tell_standing(cx);
         self.ticker.wake(now);
     }
+}
+
+fn lag_of(stamp: &Stamp) -> Duration {
+    Duration::from_millis(100 * u64::from(stamp.lag_tenths))
 }

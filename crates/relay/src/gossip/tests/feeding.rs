@@ -14,36 +14,36 @@ use super::mesh::Mesh;
 use super::{PARCEL, PROMISED_MS, child, payment};
 use crate::CloseReason;
 
-const PUPPET: usize = 100;
+pub(super) const PUPPET: usize = 100;
 /// Until feeds have replaced offers, a few hops deep.
-const SETTLING_MS: u64 = 4_000;
+pub(super) const SETTLING_MS: u64 = 4_000;
 
-fn mesh_of(count: u8, links: &[(usize, usize)]) -> Mesh {
+pub(super) fn mesh_of(count: u8, links: &[(usize, usize)]) -> Mesh {
     let mut mesh = Mesh::with_builders(count, 1);
     (mesh.features, mesh.has_receipts) = (Features::FEED, true);
     links.iter().for_each(|(from, to)| mesh.link(*from, *to));
     mesh
 }
 
-fn settled(count: u8, links: &[(usize, usize)]) -> Mesh {
+pub(super) fn settled(count: u8, links: &[(usize, usize)]) -> Mesh {
     let mut mesh = mesh_of(count, links);
     mesh.run_ms(SETTLING_MS);
     mesh
 }
 
-fn upstream(mesh: &Mesh, index: usize) -> Option<usize> {
+pub(super) fn upstream(mesh: &Mesh, index: usize) -> Option<usize> {
     mesh.members[index].gossip.feed_status().upstream.map(|link| link.0 as usize)
 }
 
-fn is_fed(mesh: &Mesh, index: usize) -> bool {
+pub(super) fn is_fed(mesh: &Mesh, index: usize) -> bool {
     mesh.members[index].gossip.feed_status().is_fed
 }
 
-fn partings(mesh: &Mesh, index: usize, why: &str) -> u64 {
+pub(super) fn partings(mesh: &Mesh, index: usize, why: &str) -> u64 {
     mesh.members[index].gossip.stats().partings.get(why).copied().unwrap_or(0)
 }
 
-fn say(mesh: &mut Mesh, from: usize, to: usize, message: FeedMessage) {
+pub(super) fn say(mesh: &mut Mesh, from: usize, to: usize, message: FeedMessage) {
     mesh.say(from, to, GossipMessage::Feed(message));
 }
 
@@ -60,13 +60,13 @@ fn hide(mesh: &mut Mesh, index: usize, tx: &Tx) {
 }
 
 /// Member 2 dials a puppet that claims to be next to a builder, and then the honest member 1. Member 3 follows it.
-struct Hostile {
-    mesh: Mesh,
-    millis: u64,
+pub(super) struct Hostile {
+    pub(super) mesh: Mesh,
+    pub(super) millis: u64,
 }
 
 impl Hostile {
-    fn new() -> Self {
+    pub(super) fn new() -> Self {
         let mut mesh = mesh_of(4, &[(1, 0), (2, PUPPET), (3, 2)]);
         mesh.say(PUPPET, 2, GossipMessage::Open(Salt(1)));
         let standing = Standing { fed_from: Magnitude(0), hops: Some(0) };
@@ -81,7 +81,7 @@ impl Hostile {
     }
 
     /// Half a second, in which the puppet sends these with a true stamp, unless it is changed.
-    fn beat(&mut self, packages: Vec<Package>, change: impl FnOnce(&mut Stamp)) {
+    pub(super) fn beat(&mut self, packages: Vec<Package>, change: impl FnOnce(&mut Stamp)) {
         self.millis += 500;
         let mut stamp = Stamp::new(&self.mesh.keys[0], self.millis, Magnitude(0));
         change(&mut stamp);
@@ -90,7 +90,7 @@ impl Hostile {
     }
 
     /// How long a transaction that the builder takes now needs to reach member 3, while the puppet goes on so.
-    fn lag_ms(&mut self, tx: &Tx, mut beat: impl FnMut(&mut Self)) -> u64 {
+    pub(super) fn lag_ms(&mut self, tx: &Tx, mut beat: impl FnMut(&mut Self)) -> u64 {
         self.mesh.submit(0, &[tx]);
         let has_come = |_: &u64| {
             beat(self);
@@ -238,7 +238,7 @@ fn a_herd_takes_as_long_as_its_signatures_and_holds_up_nothing_else() {
 }
 
 #[test]
-fn a_node_that_is_short_of_time_connects_a_block_first_and_takes_offers_if_it_stays_so() {
+fn a_node_that_is_short_of_time_connects_a_block_first_and_sheds_its_oldest_if_it_stays_so() {
     let mut mesh = settled(2, &[(1, 0)]);
     for (coin, span_ms) in [(0, 3_000), (1, 22_000)] {
         (mesh.members[1].timer_ms, mesh.members[1].is_connecting) = (150, true);
@@ -246,7 +246,9 @@ fn a_node_that_is_short_of_time_connects_a_block_first_and_takes_offers_if_it_st
         mesh.submit(0, &[&payment(coin, 900)]);
         mesh.run_ms(span_ms);
         assert!(!mesh.holds(1, &[&payment(coin, 900)]));
-        assert_eq!(partings(&mesh, 1, "overflow"), u64::from(coin));
+        let stats = mesh.members[1].gossip.stats();
+        assert_eq!(stats.sheddings, u64::from(coin));
+        assert!(is_fed(&mesh, 1) && stats.partings.is_empty() && stats.offers == 0, "{stats:?}");
         (mesh.members[1].timer_ms, mesh.members[1].is_connecting) = (1, false);
         mesh.run_ms(1_000);
         assert!(mesh.holds(1, &[&payment(coin, 900)]));
@@ -294,7 +296,7 @@ fn a_besieged_builder_offers_what_it_had_left_to_the_feeds_and_all_that_follows(
     assert!(upstream(&mesh, 2) == Some(1) && !mesh.holds(2, &[&before]));
     let (id, feerate) = (Salt(1).short_id(&payment(2, 900)), Magnitude::of(9_000));
     let offers = vec![Offer { id, feerate, size: Magnitude::of(200) }];
-    mesh.say(PUPPET, 0, GossipMessage::Announce { again: false, offers });
+    mesh.say(PUPPET, 0, GossipMessage::Announce { again: false, is_fed: false, offers });
     mesh.run_ms(1_200);
     assert!(mesh.holds(2, &[&before]));
     mesh.submit(0, &[&after]);

@@ -20,7 +20,7 @@ pub(super) fn with_puppets(count: usize) -> Mesh {
 
 pub(super) fn announce(id: ShortId) -> GossipMessage {
     let offer = Offer { id, feerate: Magnitude(200), size: Magnitude::of(300) };
-    GossipMessage::Announce { again: false, offers: vec![offer] }
+    GossipMessage::Announce { again: false, is_fed: false, offers: vec![offer] }
 }
 
 #[test]

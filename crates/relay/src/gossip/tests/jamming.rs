@@ -240,7 +240,11 @@ fn cross_relays_whose_strangers_imitate(members: &[usize]) -> u64 {
             let (junk, from) = (junk.build(), puppet(*member, at));
             let (id, size) = (SALT.short_id(&junk), Magnitude::of(24_000));
             let offers = vec![Offer { id, feerate: Magnitude(feerate), size }];
-            mesh.say(from, *member, GossipMessage::Announce { again: false, offers });
+            mesh.say(
+                from,
+                *member,
+                GossipMessage::Announce { again: false, is_fed: false, offers },
+            );
             mesh.say(from, *member, GossipMessage::Deliver(vec![smallvec![junk]]));
         }
         mesh.to_puppets.clear();

@@ -264,7 +264,8 @@ impl Mesh {
         let (is_connecting, is_unanswered) = (*is_connecting, !self.has_receipts);
         let clock = Clock { now: self.now, unix_ms: self.now.as_micros() / 1_000 };
         let (key, is_delivered) = (self.keys.get(index), &|id| self.delivered.contains(&id));
-        let roots = Roots { params: &self.params, key, is_cut_off: !self.has_receipts };
+        let (is_cut_off, lacks_receipts) = (is_unanswered, is_unanswered);
+        let roots = Roots { params: &self.params, key, is_cut_off, lacks_receipts };
         call(
             gossip,
             &mut Context {

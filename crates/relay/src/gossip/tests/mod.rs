@@ -2,6 +2,7 @@
 
 mod censorship;
 mod eager;
+mod feed_costs;
 mod feeding;
 mod floors;
 mod forks;

@@ -69,7 +69,7 @@ fn a_node_that_cannot_keep_up_with_a_flood_takes_the_dearest() {
         let (feerate, size) = (fee_sat * 1_000 / u64::from(tx.vsize()), tx.size().into());
         let [feerate, size] = [feerate, size].map(Magnitude::of);
         let offers = vec![Offer { id: SALT.short_id(&tx), feerate, size }];
-        mesh.say(puppet, 0, GossipMessage::Announce { again: false, offers });
+        mesh.say(puppet, 0, GossipMessage::Announce { again: false, is_fed: false, offers });
         mesh.say(puppet, 0, GossipMessage::Deliver(vec![smallvec![tx.clone()]]));
         payments.extend((coin >= 39_000).then_some((fee_sat, tx)));
         if coin % 130 == 129 {

@@ -50,7 +50,7 @@ fn cross_among_second_copies(wallets_node: usize) -> u64 {
         }
         while let Some((_, stranger, id)) = unoffered.pop_front_if(|offer| offer.0 <= steps) {
             let offers = vec![Offer { id, feerate: Magnitude(120), size: Magnitude::of(200) }];
-            mesh.say(stranger, 0, GossipMessage::Announce { again: false, offers });
+            mesh.say(stranger, 0, GossipMessage::Announce { again: false, is_fed: false, offers });
         }
         for sent in std::mem::take(&mut mesh.to_puppets) {
             if let (stranger @ 10..60, GossipMessage::Fetch { ids, .. }) = sent {
