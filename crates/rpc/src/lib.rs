@@ -11,6 +11,7 @@
 mod accept_queue;
 pub mod auth;
 pub mod client;
+pub mod dashboard;
 pub mod envelope;
 pub mod error;
 pub mod events;
