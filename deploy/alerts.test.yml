@@ -58,6 +58,36 @@ tests:
               summary: A ladder is unconfirmed and on its top rung. Blocks left, 2.
       - { alertname: FerroDeadlineNear, eval_time: 5m }
 
+  - name: a spike leaves a justice out until its deadline, and armed ones uncovered
+    interval: 1m
+    input_series:
+      - { series: 'ferro_saved_at_risk_deadline_blocks', values: Inf 9 Inf Inf Inf 3 2 1 0 Inf }
+      - { series: 'ferro_saved_missed_deadlines', values: 0x7 1 0 }
+      - { series: 'ferro_armed_under_price', values: 7x40 }
+    alert_rule_test:
+      - { alertname: FerroAtRisk, eval_time: 1m }
+      - { alertname: FerroAtRisk, eval_time: 4m }
+      - alertname: FerroAtRisk
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: A package would not make the next block, and `listatrisk` names it. Blocks left, 1.
+      - { alertname: FerroDeadlineMissed, eval_time: 7m }
+      - alertname: FerroDeadlineMissed
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Packages have missed their deadlines, and `listatrisk` names them. There are 1.
+      - { alertname: FerroArmedUnderPrice, eval_time: 29m }
+      - alertname: FerroArmedUnderPrice
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations:
+              summary: Armed records could not pay the going price, and `listatrisk` names them. There are 7.
+
   - name: a start has yet to see that an old ladder has confirmed
     interval: 1m
     input_series:

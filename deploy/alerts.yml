@@ -28,6 +28,26 @@ groups:
         annotations:
           summary: A ladder is unconfirmed and on its top rung. Blocks left, {{ $value }}.
 
+      - alert: FerroAtRisk
+        expr: ferro_saved_at_risk_deadline_blocks > 0 < +Inf
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: A package would not make the next block, and `listatrisk` names it. Blocks left, {{ $value }}.
+
+      - alert: FerroDeadlineMissed
+        expr: ferro_saved_missed_deadlines > 0
+        labels: { severity: page }
+        annotations:
+          summary: Packages have missed their deadlines, and `listatrisk` names them. There are {{ $value }}.
+
+      - alert: FerroArmedUnderPrice
+        expr: ferro_armed_under_price > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: Armed records could not pay the going price, and `listatrisk` names them. There are {{ $value }}.
+
       - alert: FerroFewReceipts
         expr: ferro_courier_poorly_held_packages > 0
         for: 3m

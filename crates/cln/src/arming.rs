@@ -83,7 +83,8 @@ async fn arm(backend: &Backend) -> anyhow::Result<bool> {
         }
     }
     let calls = queued.iter().map(|(_, Penalty { channel_id, penalty_tx })| {
-        ("armpackage", json!([[penalty_tx], fundings[channel_id].map(outpoint)]))
+        let funding = fundings[channel_id].map(outpoint);
+        ("armpackage", json!([[penalty_tx], funding, null, channel_id]))
     });
     let replies = backend.node.client.batch(Vec::from_iter(calls)).await;
     let replies = replies.context("penalties wait to be armed")?;

@@ -94,6 +94,8 @@ impl Bench {
             ("getblocktemplate", json!([{"rules": ["segwit"]}])),
             ("getmempoolfeeratediagram", json!([])),
             ("estimatesmartfee", json!([3])),
+            ("listatrisk", json!([])),
+            ("listatrisk", json!([null, 1_000])),
             ("/metrics", Value::Null),
             ("/dashboard/diagram", Value::Null),
             ("/dashboard/packages", Value::Null),

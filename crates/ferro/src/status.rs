@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, ensure};
 use backon::{ConstantBuilder, Retryable};
 use ferro_rpc::client::CallError;
-use ferro_rpc::info::{Disk, Electrum, Figures, MemberState, MemberStatus, Status};
+use ferro_rpc::info::{Disk, Electrum, Figures, MemberState, MemberStatus, Risks, Status};
 use indicatif::{DecimalBytes, HumanCount, HumanDuration};
 
 use crate::rpc::{RETRY, is_not_running, print};
@@ -137,13 +137,8 @@ fn figures(node: &Figures) -> Vec<(&'static str, String)> {
     records.extend(
         (node.watched > 0).then(|| format!("{} watched", counted(node.watched as u64, "outpoint"))),
     );
-    let deadline = match node.nearest_deadline_height {
-        None => "no ladder is open".into(),
-        Some(height) if height > tip.height => {
-            format!("block {height}, in {}", counted((height - tip.height).into(), "block"))
-        }
-        Some(height) => format!("block {height} was missed"),
-    };
+    let deadline =
+        node.nearest_deadline_height.map_or("no ladder is open".into(), |it| due(it, tip.height));
     let disk = node.disk.map_or("unknown".into(), |disk| {
         let [used, growth] = [disk.used_bytes, disk.growth_bytes_per_day].map(DecimalBytes);
         format!("{}; {used} used, growing by {growth} a day", room(disk))
@@ -155,9 +150,35 @@ fn figures(node: &Figures) -> Vec<(&'static str, String)> {
         ("Builders", format!("{builders_heard} of {builders} heard")),
         ("Records", if records.is_empty() { "none".into() } else { records.join(", ") }),
         ("Deadline", deadline),
-        ("Disk", disk),
     ]);
+    rows.extend(risks(&node.risks, tip.height).into_iter().map(|line| ("At risk", line)));
+    rows.push(("Disk", disk));
     rows
+}
+
+/// Nothing, if nothing is at risk.
+fn risks(Risks { at_risk, missed, armed_under_price, worst }: &Risks, tip: u32) -> Vec<String> {
+    let counts = [
+        (*at_risk as u64, "open"),
+        (*missed as u64, "of them late"),
+        (*armed_under_price, "armed under the going price"),
+    ];
+    let counts = counts.into_iter().filter(|(count, _)| *count > 0);
+    let counts =
+        Vec::from_iter(counts.map(|(count, what)| format!("{} {what}", HumanCount(count))));
+    let worst = worst.as_ref().map(|worst| {
+        let label = worst.label.as_ref().map(|label| format!("{label:?}, ")).unwrap_or_default();
+        let deadline = worst.deadline_height.map(|height| format!(", {}", due(height, tip)));
+        format!("worst: {label}{}{}", worst.txid, deadline.unwrap_or_default())
+    });
+    (!counts.is_empty()).then(|| counts.join(", ")).into_iter().chain(worst).collect()
+}
+
+fn due(deadline_height: u32, tip_height: u32) -> String {
+    match deadline_height.saturating_sub(tip_height) {
+        0 => format!("block {deadline_height} was missed"),
+        left => format!("block {deadline_height}, in {}", counted(left.into(), "block")),
+    }
 }
 
 fn standing(member: &MemberStatus) -> String {

@@ -106,9 +106,8 @@ impl Call {
 
     fn asks_for_much(&self) -> bool {
         match self.method.as_str() {
-            "listspends" | "getblock" | "getblockscripts" | "getrawmempool" | "getpoolchanges" => {
-                true
-            }
+            "listspends" | "listatrisk" | "getblock" | "getblockscripts" | "getrawmempool"
+            | "getpoolchanges" => true,
             "listpackages" => {
                 self.option(0, "txid").is_null() || self.option(0, "snapshot") == true
             }

@@ -8,11 +8,12 @@
 //!   submissions at every member. The `ledger` says what each call has come to.
 //! - `reads` asks the leader, or for the chain any member on the tip.
 //! - `ungrouped` makes a lone node look like a group of one, and tells several what to add.
-//! - `events` merges the members' `streams`, and `report` serves health, status and metrics.
+//! - `events` merges the members' `streams`, `report` serves health, status and metrics, and `dashboard` a page.
 
 mod call;
 mod changes;
 mod config;
+mod dashboard;
 mod events;
 mod front;
 mod ledger;
@@ -69,6 +70,7 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
         .route("/events", get(stream))
         .route("/health", get(report::health))
         .route("/metrics", get(report::metrics))
+        .merge(dashboard::routes())
         .with_state(gateway.clone());
     let (certificate, budget) = (gateway.certificate.clone(), gateway.budget.clone());
     let answer = move |(), role, request| {

@@ -54,7 +54,7 @@ pub async fn exact(group: &Group, calls: &[Call]) -> Vec<Outcome> {
     outcomes
 }
 
-/// `getpackagestatus`. Without a leader it is some member's word, and says so.
+/// `getpackagestatus` and `listatrisk`. Without a leader it is some member's word, and says so.
 pub async fn statuses(group: &Group, calls: &[Call]) -> Vec<Outcome> {
     if let Some((leader, Answers { outcomes, committed })) = ask_leader(group, calls).await {
         let copies = group.view(|view| {

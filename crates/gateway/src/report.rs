@@ -59,7 +59,10 @@ pub async fn status(gateway: &Gateway) -> Status {
             node,
         }
     });
-    let (status, warnings) = diagnose(gateway, &view);
+    let (status, mut warnings) = diagnose(gateway, &view);
+    let missed = node.as_ref().and_then(|node| node.risks.warning());
+    let status = if status == "ok" && missed.is_some() { "degraded" } else { status };
+    warnings.extend(missed);
     let certificate_expiry = gateway.certificate.as_ref().map(Certificate::expiry_unix_s);
     let version = Some(version::get().into());
     Status {

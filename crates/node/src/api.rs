@@ -111,6 +111,8 @@ pub enum Call {
     },
     /// Describe the latest saved package that holds this txid.
     PackageStatus(Txid),
+    /// List the saved packages that would not make the next block.
+    AtRisk(crate::RiskQuery),
     /// Stop saving every package that holds this txid. Pools keep them.
     Abandon(Txid),
     /// A call that saves, and that gets the answer which it would get after the earlier calls of its
@@ -120,6 +122,8 @@ pub enum Call {
     Routed(Routing, Box<Call>),
     /// A `Submit`, `Test` or `RememberParent` from a stranger. Its record has a quota of its own, and changes no wallet's.
     FromStranger(Box<Call>),
+    /// A `Submit`, `Ladder` or `Arm` with a label or a deadline.
+    Noted(std::sync::Arc<crate::Memo>, Box<Call>),
     /// Save a record that some node has listed, whether or not the pool takes it now.
     Import(Box<Import>),
     /// Save an ancestor that the next imports will need.
@@ -179,6 +183,8 @@ pub enum Reply {
     Resumed(Result<(), ResumeError>),
     /// The package's status, if one is saved.
     PackageStatus(Option<Box<PackageStatus>>),
+    /// The answer to [`Call::AtRisk`].
+    AtRisk(Box<crate::RiskPage>),
     /// The block that was made or added, or why not.
     Block(Result<Arc<Block>, BlockRefusal>),
     /// Whether the command about peers was carried out.

@@ -15,7 +15,8 @@ export function drawGroup(root, { members, node }) {
   show(root.querySelector(".body"), table([
     ["Machine", "", (member) => [
       html("span", { class: "id", title: member.id }, member.address),
-      span("quiet", member.id === node.id && " (this one)"),
+      // A gateway has each member's own figures, and is none of them.
+      span("quiet", !member.node && member.id === node?.id && " (this one)"),
     ]],
     ["", "", ({ state }) => span(`badge ${STATES[state][0]}`, STATES[state][1])],
     ["Its copy of the saved packages", "prose", copy],

@@ -7,7 +7,8 @@ import { Feed } from "./node.js";
 import { Overview } from "./overview.js";
 import { Packages } from "./packages.js";
 import { Peers } from "./peers.js";
-import { html, show } from "./view.js";
+import { Risks } from "./risks.js";
+import { html, show, txLink } from "./view.js";
 
 const element = (id) => document.getElementById(id);
 const sought = () => location.hash.match(/^#([0-9a-f]{64})$/)?.[1];
@@ -17,11 +18,12 @@ const refresh = (panel) => feeds.get(panel).refresh();
 const cluster = new Cluster(element("cluster"), sought);
 const diagram = new Diagram(element("diagram"), seek, (txid) => cluster.suggest(txid) && refresh(cluster));
 const packages = new Packages(element("packages"), sought, seek, () => refresh(packages));
+const risks = new Risks(element("risks"), txLink, () => refresh(risks));
 const peers = new Peers(element("peers"), element("identity"));
 const overview = new Overview(element("figures"), element("refusals"), element("group"), (it) => packages.count(it));
 
 const feeds = new Map(
-  [overview, diagram, cluster, packages, peers].map((panel) => [
+  [risks, overview, diagram, cluster, packages, peers].map((panel) => [
     panel,
     new Feed(() => panel.load(), (data) => panel.draw(data), report),
   ]),

@@ -2,7 +2,7 @@
 
 import { drawGroup } from "./group.js";
 import { read, readMetrics } from "./node.js";
-import { bar, duration, empty, html, plural, rate, scaled, show, table, whole } from "./view.js";
+import { bar, duration, empty, html, plural, rate, scaled, sentence, show, table, whole } from "./view.js";
 
 /** Rates are taken over this long. */
 const WINDOW_MS = 20000;
@@ -72,10 +72,8 @@ export class Overview {
     return [
       health.node.catching_up && ["warn", `Catching up: ${health.node.catching_up}.`],
       (health.node.disk?.days_left ?? Infinity) < FEW_DAYS && ["warn", `The disk will be full within ${FEW_DAYS} days.`],
-      ...health.warnings.map((text) => ["bad", `${text[0].toUpperCase()}${text.slice(1)}.`]),
-      left <= LAST_BLOCKS && ["bad", left > 0
-        ? `An unconfirmed ladder is ${plural(left, "block")} from its deadline.`
-        : "An unconfirmed ladder has missed its deadline."],
+      ...health.warnings.map((text) => ["bad", sentence(text)]),
+      left > 0 && left <= LAST_BLOCKS && ["bad", `An unconfirmed ladder is ${plural(left, "block")} from its deadline.`],
       poorlyHeld > 0 && ["warn", `Fewer than half of the builders hold ${plural(poorlyHeld, "saved package")}.`],
     ].filter(Boolean);
   }

@@ -39,6 +39,7 @@ export class Packages {
     this.#drawChoices();
     show(this.root.querySelector(".body"), packages.length === 0 ? empty(this.#nothing()) : table([
       ["Package", "", ({ txid, status }) => [txLink(txid), span("quiet", ` ${status.txids.length} tx`)]],
+      ["Label", "label", ({ status }) => status.label && html("bdi", {}, status.label)],
       ["State", "", ({ status }) => span(`badge ${TONES[status.state] ?? TONES.waiting}`, status.state)],
       ["sat/vB", "number", ({ feerate }) => rate(feerate)],
       ["Builders holding", "", receipts],

@@ -58,6 +58,7 @@ export const whole = format({ maximumFractionDigits: 0 });
 export const rounded = format({ maximumSignificantDigits: 3 });
 export const rate = (value) => (value >= 100 ? whole(value) : rounded(value));
 export const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
 /** 1,500 of "B" is "1.5 kB". */
 export function scaled(value, unit) {

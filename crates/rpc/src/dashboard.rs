@@ -6,6 +6,7 @@ use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
 use axum::routing::get;
+use serde::Deserialize;
 
 /// The browser itself then refuses outside requests, and scripts that a builder hid in a refusal.
 const POLICY: &str =
@@ -22,6 +23,17 @@ macro_rules! asset {
 
 /// The page of a node.
 pub const NODE_PAGE: &str = include_str!("../dashboard/index.html");
+/// That of a gateway.
+pub const GATEWAY_PAGE: &str = include_str!("../dashboard/gateway.html");
+/// How many of the records at risk either shows at once.
+pub const RISKS_PER_PAGE: u32 = 20;
+
+/// The query of `/dashboard/risks`.
+#[derive(Deserialize)]
+pub struct RisksWanted {
+    /// The `next` of the page before.
+    pub after: Option<String>,
+}
 
 const ASSETS: &[(&str, &str, &str)] = &[
     asset!("icon.svg", "image/svg+xml"),
@@ -29,11 +41,13 @@ const ASSETS: &[(&str, &str, &str)] = &[
     asset!("main.js", SCRIPT),
     asset!("cluster.js", SCRIPT),
     asset!("diagram.js", SCRIPT),
+    asset!("gateway.js", SCRIPT),
     asset!("group.js", SCRIPT),
     asset!("node.js", SCRIPT),
     asset!("overview.js", SCRIPT),
     asset!("packages.js", SCRIPT),
     asset!("peers.js", SCRIPT),
+    asset!("risks.js", SCRIPT),
     asset!("view.js", SCRIPT),
     asset!("vendor/uplot/uPlot.iife.min.js", SCRIPT),
     asset!("vendor/uplot/uPlot.min.css", STYLE),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use ferro_chain::BlockHash;
+use ferro_chain::{BlockHash, Txid};
 use serde::{Deserialize, Serialize};
 
 /// An even number survives no more failures than the odd one below it.
@@ -163,8 +163,47 @@ pub struct Figures {
     pub watched: usize,
     /// The lowest deadline of an unconfirmed ladder.
     pub nearest_deadline_height: Option<u32>,
+    /// What would not make the next block. An earlier release does not say.
+    #[serde(default)]
+    pub risks: Risks,
     /// Absent if the system does not tell.
     pub disk: Option<Disk>,
+}
+
+/// How much of what a node has saved is at risk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Risks {
+    /// The open records that would not make the next block, or have missed their deadlines.
+    pub at_risk: usize,
+    /// Those that have missed them.
+    pub missed: usize,
+    /// The armed records that cannot pay the going price.
+    pub armed_under_price: u64,
+    /// The open one with the nearest deadline.
+    pub worst: Option<Worst>,
+}
+
+/// The first record that `listatrisk` gives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Worst {
+    /// Its last transaction.
+    pub txid: Txid,
+    /// The wallet's name for it.
+    pub label: Option<String>,
+    /// The height to be confirmed by.
+    pub deadline_height: Option<u32>,
+}
+
+impl Risks {
+    /// What an operator must see to. Wallets can rely on the node in spite of it.
+    pub fn warning(&self) -> Option<String> {
+        let count = match self.missed {
+            0 => return None,
+            1 => "a saved package has missed its deadline".into(),
+            count => format!("{count} saved packages have missed their deadlines"),
+        };
+        Some(format!("{count}: pay more, or abandon what `listatrisk` lists first"))
+    }
 }
 
 /// The disk of a node's data directory.

@@ -31,7 +31,7 @@ pub enum Class {
     Payment,
     /// Saves or ends records, whatever the tip and the pool are.
     Change,
-    /// Reads one record's status.
+    /// Reads how records stand. Without a leader, any member's word is better than none.
     Status,
     /// Reads the pool or the records, which only a leader is sure of.
     Exact,
@@ -55,7 +55,7 @@ pub fn describe(name: &str) -> Option<(Access, Class)> {
         "sendrawtransaction" => (Access::Broadcast, Class::Payment),
         "rememberparent" => (Access::Broadcast, Class::Local),
         "testmempoolaccept" => (Access::Public, Class::Exact),
-        "getpackagestatus" => (Access::Read, Class::Status),
+        "getpackagestatus" | "listatrisk" => (Access::Read, Class::Status),
         "abandonpackage" => (Access::Wallet, Class::Change),
         "getstoreinfo" => (Access::Public, Class::Plain),
         "markcomplete" => (Access::Operator, Class::Local),

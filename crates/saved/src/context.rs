@@ -108,6 +108,7 @@ impl Context<'_> {
         self.fit_to_group(&mut record.goal, &mut record.sightings);
         if self.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
             record.repeated_at = Timestamp(0);
+            (record.memo, record.fees_sat) = Default::default();
         }
     }
 

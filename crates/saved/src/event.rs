@@ -9,6 +9,7 @@ use ferro_wire::NodeId;
 
 use super::catalog::RecordSlot;
 pub(super) use super::ending::Ending;
+use super::risk::Warning;
 use super::watch::Spend;
 
 /// Something happened to a saved package.
@@ -76,6 +77,10 @@ pub enum EventKind {
     Delivered,
     /// A builder refuses it, or has changed its reason or its quote.
     BuilderRefused(NodeId, Box<Refusal>),
+    /// It has a [`Memo`](crate::Memo), and for a while now would not have made the next block.
+    AtRisk(Box<Warning>),
+    /// It has one, and the tip has come to its deadline.
+    MissedDeadline(Box<Warning>),
     /// It is no longer saved.
     Ended(Ending),
     /// A watched outpoint is spent, or no longer is. The txids are its own and its spender's.
@@ -108,6 +113,8 @@ impl EventKind {
             Self::Climbed { .. } => "climbed",
             Self::Delivered => "delivered",
             Self::BuilderRefused(..) => "builder-refused",
+            Self::AtRisk(_) => "at-risk",
+            Self::MissedDeadline(_) => "missed-deadline",
             Self::Ended(_) => "ended",
             Self::Spend(_) => "spend",
         }

@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `stamps`, `seen`, `reached`, `record`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `stamps`, `seen`, `reached`, `memo`, `record`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `shared` | The large undone ancestors, once for all records. |
@@ -20,6 +20,7 @@
 //! | `log`, `log_requests` | A group's log, and what a member's reconciliations want from it. |
 //! | `checks` | Who waits for signatures to be verified. |
 //! | `reconciler`, `restraint`, `retirement`, `survivors`, `trimmer` | One reconciliation of one record, and how records end. |
+//! | `risk` | Which records would not make the next block, and who is told. |
 //! | `wakeups`, `loader`, `status`, `outside`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
 //! | `held_queries`, `held_events` | The statuses and events that wait for a climb to be written. |
 //! | `schedule` | The background work, a slice at a time. |
@@ -58,6 +59,7 @@ mod log;
 mod log_requests;
 mod loss;
 mod membership;
+mod memo;
 mod misfirings;
 mod offer;
 mod output;
@@ -72,6 +74,7 @@ mod repeats;
 mod resending;
 mod restraint;
 mod retirement;
+mod risk;
 mod rotation;
 mod scanner;
 mod schedule;
@@ -133,12 +136,14 @@ pub use lead::Lead;
 pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
+pub use memo::{BadLabel, Deadline, Label, Memo};
 use misfirings::Misfirings;
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};
 pub use record::Submitter;
 pub use record::{PackageId, RecordKind};
 use records::Records;
+pub use risk::{AtRisk, Hazard, RiskPage, RiskQuery, RiskStats, Rungs, Warning};
 pub use scanner::Joined;
 use schedule::Schedule;
 pub use settings::SavedSettings;
@@ -184,6 +189,7 @@ impl Saved {
             records: Records::new(reader, settings, seed),
             ladders: Default::default(),
             moving_deadlines: Default::default(),
+            risks: Default::default(),
             work_queue: WorkQueue::new(seed),
             scanner: Default::default(),
             events: Default::default(),

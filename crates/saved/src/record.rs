@@ -1,6 +1,7 @@
 //! One saved package, ladder or abandonment.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Tx, Txid};
@@ -11,6 +12,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::disk::sightings::Sightings;
 use super::ladder::goal::Goal;
+use super::memo::{Label, Memo};
 use super::reached::Reached;
 use super::seen::Seen;
 use super::stamps::Timestamp;
@@ -87,6 +89,10 @@ pub(super) struct Record {
     pub(super) premise: Option<Box<Premise>>,
     /// Which of its coins the chain had. An earlier release noted none.
     pub(super) sightings: Option<Box<Sightings>>,
+    /// Its label and its deadline, if its wallet has given any.
+    pub(super) memo: Option<Arc<Memo>>,
+    /// What each rung pays with the members that were unconfirmed when it was saved. The chain forgets that.
+    pub(super) fees_sat: SmallVec<[u64; 1]>,
     /// The feerate of its worst chunk when it was saved. For a ladder, that of its dearest rung.
     pub(super) priority: Priority,
     /// Whether this node has checked every witness in it, or taken it from a block.
@@ -134,6 +140,7 @@ pub(crate) struct Fired {
     pub txs: Vec<Tx>,
     pub children: Vec<Tx>,
     pub goal: Goal,
+    pub memo: Option<Arc<Memo>>,
     /// Other witnesses for those, from earlier armings.
     pub twins: Vec<Tx>,
     pub fuse: Fuse,
@@ -242,6 +249,8 @@ impl Record {
             fuse: None,
             premise: None,
             sightings: None,
+            memo: None,
+            fees_sat: SmallVec::new(),
             priority: Priority::default(),
             is_verified: false,
         }
@@ -456,6 +465,28 @@ impl Record {
     /// The same, with its size. An unknown fee counts as none.
     pub(super) fn feerate(&self, tx: &Tx, chain: &dyn ChainView) -> FeeRate {
         FeeRate::new(self.fee_sat(tx, chain).unwrap_or_default().cast_signed(), tx.vsize())
+    }
+
+    pub(super) fn label(&self) -> Option<Label> {
+        self.memo.as_ref()?.label.clone()
+    }
+
+    /// Notes what each rung pays, as far as the chain still has its coins.
+    pub(super) fn note_fees(&mut self, chain: &dyn ChainView) {
+        let is_open = |tx: &&Tx| chain.confirmed_height(&tx.txid()).is_none();
+        let fee_sat = |tx| self.fee_sat(tx, chain);
+        let members_sat: u64 = self.members.iter().filter(is_open).filter_map(fee_sat).sum();
+        let with_members =
+            |rung: &Rung| self.fee_sat(&rung.child, chain).map(|it| it + members_sat);
+        self.fees_sat = match self.rungs() {
+            [] => smallvec![members_sat],
+            rungs => rungs.iter().map(|rung| with_members(rung).unwrap_or(0)).collect(),
+        };
+    }
+
+    /// What was noted of one rung, if anything.
+    pub(super) fn paid_sat(&self, rung: usize) -> Option<u64> {
+        self.fees_sat.get(rung).copied().filter(|fee_sat| *fee_sat > 0)
     }
 
     fn abandoned_txid(&self) -> Option<Txid> {

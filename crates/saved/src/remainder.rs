@@ -82,6 +82,9 @@ impl Survivors {
                 Record { terms, members, ancestors, is_remainder: true, ..whole.clone() };
             part.ancestors = missing_from(&part, |txid| whole.find(txid).cloned()).into();
             part.beaten = beaten.iter().copied().filter(|txid| part.find(txid).is_some()).collect();
+            if !part.fees_sat.is_empty() {
+                part.note_fees(chain);
+            }
             // A parent must not keep the rank that its child paid for.
             if let Some(own) = own_feerate(&part, chain) {
                 part.priority = part.priority.min(own.into());

@@ -83,6 +83,7 @@ impl Reconciler {
         self.work_queue.remove(self.records.catalog.rank(slot));
         self.work_queue.unmark_bulky(slot, &self.records.catalog);
         self.ladders.remove(slot);
+        self.risks.remove(slot);
         self.scanner.unreadable.remove(&slot);
         self.records.remove(slot, record);
     }
@@ -107,6 +108,7 @@ impl Reconciler {
     /// Takes an idle record out of the courier's hands, and stops its ladder.
     pub(super) fn withdraw(&mut self, slot: RecordSlot) {
         self.records.cache.release_ended(self.records.catalog.rank(slot));
+        self.risks.remove(slot);
         self.records.catalog.update(slot, |entry| {
             entry.told = Told::Nothing;
             if entry.state.settled_height().is_none() {

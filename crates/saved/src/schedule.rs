@@ -88,6 +88,9 @@ impl Schedule {
             reconciler.records.sweep_shared(now);
         }
         self.trimmer.run_slice(reconciler, cx.clock);
+        if !reconciler.scanner.is_reading() {
+            reconciler.review_risks(cx);
+        }
         if work == 0 {
             self.resending.run_slice(reconciler, cx);
             self.recheck(reconciler, cx);
@@ -140,6 +143,7 @@ impl Schedule {
             let rechecks_at = self.rechecker.poll_timeout(may_miss).max(cache.rotate_at());
             reconciles_at
                 .min(rechecks_at)
+                .min(reconciler.risks.poll_timeout())
                 .min(cache.demote_at())
                 .min(self.trimmer.poll_timeout(catalog))
         }

@@ -17,7 +17,7 @@ use super::reconciler::{Judged, Reconciler};
 use super::record::RecordKind;
 use super::siblings::{may_be_kept_out, paying_siblings};
 use super::stamps::Timestamp;
-use crate::StorageError;
+use crate::{Label, StorageError};
 
 /// Where a saved package stands, at one moment of the pool and the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,12 @@ pub struct PackageStatus {
     pub txids: Arc<[Txid]>,
     /// When it was last submitted.
     pub timestamp: Timestamp,
+    /// The wallet's name for it.
+    pub label: Option<Label>,
+    /// What `txids` pay, but for any that had confirmed when it was saved. An earlier release noted nothing.
+    pub fee_sat: Option<u64>,
+    /// The height to be confirmed by.
+    pub deadline_height: Option<u32>,
     /// Those of its last member to confirm, or 0 unless all have.
     pub confirmations: u32,
     /// While it is waiting or unknown: what this node's pool says to it now, with the quote.
@@ -163,6 +169,9 @@ pub(super) fn status(
         state: PackageState::from_parts(state, missing.is_some()),
         txids: record.txids(reconciler.ladders.shown(slot)).collect(),
         timestamp: record.timestamp,
+        label: record.label(),
+        fee_sat: record.paid_sat(reconciler.ladders.shown(slot)),
+        deadline_height: record.due_height(cx),
         confirmations: match state {
             State::Confirmed { height } => cx.tip_height() - height + 1,
             _ => 0,
@@ -272,7 +281,7 @@ fn family_outside(
 }
 
 /// What beats the going price needs no more fee, whatever this pool would ask.
-fn why_out(
+pub(super) fn why_out(
     txs: &[Tx],
     is_verified: bool,
     reconciler: &Reconciler,

@@ -96,6 +96,7 @@ pub(super) fn tip_changed(
     }
     reconciler.scanner.handle_tip_change(undone, connected, cx.tip_height(), &reconciler.records);
     reconciler.work_queue.handle_block();
+    reconciler.risks.review_soon();
     reconciler.make_moving_deadlines_due();
     // Whatever else a ladder waits for, a block may have passed it over or brought its deadline.
     let Reconciler { ladders, work_queue, records, .. } = reconciler;

@@ -32,13 +32,14 @@ impl Saved {
         &mut self,
         id: CallId,
         mut armed: Armed,
-        Sequence { routing, batch, .. }: Sequence,
+        Sequence { routing, batch, memo, .. }: Sequence,
         cx: &Context<'_>,
     ) {
         // One whose record cannot be read is missing for now.
         if let Ok(parents) = Parents::among(armed.awaited.clone(), &self.reconciler, cx) {
             armed.awaited = parents.missing;
         }
+        armed.annotate(memo.as_deref().cloned().unwrap_or_default());
         let mut change = WatchChange::arm(armed);
         change.batch = batch;
         self.handle_watch(id, change, routing);
@@ -112,6 +113,9 @@ impl Saved {
                 state: PackageState::Armed,
                 txids: armed.shown_txids().into(),
                 timestamp,
+                label: armed.memo.label.clone(),
+                fee_sat: None,
+                deadline_height: None,
                 confirmations: 0,
                 refusal: None,
                 missing: None,

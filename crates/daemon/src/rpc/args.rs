@@ -6,7 +6,7 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network};
 use ferro_chain::{BlockHash, OutPoint, Script, Tx, Txid};
-use ferro_node::{Call, Routing};
+use ferro_node::{Call, Label, Routing};
 use ferro_rpc::auth::Role;
 pub(super) use ferro_rpc::params::parse;
 use ferro_rpc::params::{Signature, excerpt, wrong_kind};
@@ -97,6 +97,12 @@ fn whole_number<T: TryFrom<i128>>(json: &RawValue) -> Result<T, RpcError> {
 impl FromArg for String {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
         text(json).map(Cow::into_owned)
+    }
+}
+
+impl FromArg for Label {
+    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
+        text(json)?.parse().map_err(|why| Code::InvalidParameter.because(format!("{why}")))
     }
 }
 

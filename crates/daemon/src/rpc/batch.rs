@@ -225,7 +225,7 @@ async fn read_together(
 fn package_of(call: &Call) -> Option<&[Tx]> {
     match call {
         Call::Submit(submission) => Some(&submission.txs),
-        Call::Routed(_, call) => package_of(call),
+        Call::Routed(_, call) | Call::Noted(_, call) => package_of(call),
         _ => None,
     }
 }

@@ -9,7 +9,7 @@ use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use ferro_chain::{Tx, Txid};
-use ferro_node::{Ending, Event, EventKind};
+use ferro_node::{Ending, Event, EventKind, Label};
 use ferro_rpc::events::{self, Filter, PIECE_BYTES, Pieces, whole};
 use serde_json::{Value, json};
 
@@ -150,6 +150,11 @@ fn all_but_rivals(event: &Event) -> Value {
         EventKind::BuilderRefused(builder, refusal) => {
             json!({"builder": builder.to_string(), "refusal": Refusal::from(&**refusal)})
         }
+        EventKind::AtRisk(warning) | EventKind::MissedDeadline(warning) => json!({
+            "label": warning.label.as_ref().map(Label::as_str),
+            "reason": warning.hazard.as_str(),
+            "deadline_height": warning.deadline_height,
+        }),
         EventKind::Ended(ending) => json!({"reason": ending.as_str()}),
         EventKind::Spend(spend) => {
             let mut data = json!(Spend::new(spend, false));

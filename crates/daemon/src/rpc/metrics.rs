@@ -193,6 +193,14 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     page.add("ferro_saved_nearest_deadline_blocks",
         "Blocks left until the nearest deadline of an unconfirmed ladder; +Inf if there is none.",
         node.nearest_deadline().map_or(f64::INFINITY, blocks_left));
+    let risks = node.risk_stats();
+    page.add("ferro_saved_at_risk", "Open records that would not make the next block, or are late.", risks.at_risk as f64);
+    page.add("ferro_saved_at_risk_deadline_blocks",
+        "Blocks left until the nearest deadline of those; +Inf if there is none.",
+        risks.nearest_deadline_height.map_or(f64::INFINITY, blocks_left));
+    page.add("ferro_saved_missed_deadlines", "Open records that have missed their deadlines.", risks.missed as f64);
+    page.add("ferro_armed_under_price", "Armed records that cannot pay the going price.",
+        risks.armed_under_price as f64);
 }
 
 #[rustfmt::skip]

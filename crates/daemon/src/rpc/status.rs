@@ -10,6 +10,7 @@ use ferro_rpc::tls::Certificate;
 use super::Backend;
 use super::health::Health;
 use super::json::block::chainwork;
+use super::methods::risks;
 use crate::Stopped;
 use crate::config::NodeAddress;
 use crate::storage::CHAIN_DIR;
@@ -39,6 +40,7 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
             records: records(node),
             watched: node.watch_stats().watched,
             nearest_deadline_height: node.nearest_deadline(),
+            risks: risks::summary(node.risk_stats()),
             disk: None,
         };
         let members = node.group().map_or_else(Vec::new, |group| {
@@ -63,7 +65,9 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
         Some(format!("{} {trouble}: restart no other member until it is back", member.address))
     }));
     warnings.extend_from_slice(&absent);
+    warnings.extend(figures.risks.warning());
     let needs_mending = !absent.is_empty()
+        || figures.risks.missed > 0
         || backend.certificate.iter().flat_map(Certificate::warnings).next().is_some();
     let status = if status == "ok" && needs_mending { "degraded" } else { status };
     let node = Some(Figures { disk: disk_use.on(&backend.file.datadir), ..figures });

@@ -34,6 +34,7 @@ const STEPS = {
     await sees(page, "#peers td", "builder");
     await sees(page, "#figures div", /Builders heard2of 2/);
     await sees(page, "#figures div", /Disk.*Bfree/);
+    await sees(page, "#risks", "Nothing is at risk");
     await counts(page, "#group[hidden]", 1);
   },
 
@@ -89,6 +90,7 @@ const STEPS = {
     const quote = `${refusal.shortfall_sat.toLocaleString("en")} sat short`;
     await sees(page, "#packages td", `This node: ${quote}`);
     await sees(page, "#packages td", `2 builders: ${quote}`);
+    await sees(page, "#risks tr", /sat.*It must outbid a rival/);
     await sees(page, "#refusals td", "insufficient fee");
     await sees(page, "#notices", "Fewer than half of the builders hold 1 saved package");
   },
@@ -136,6 +138,25 @@ const STEPS = {
     for (const panel of ["figures", "diagram", "packages", "peers"]) await counts(page, `#${panel}.stale`, 1);
   },
 
+  // A customer chooses the label.
+  async gateway(page) {
+    const label = '<img src="x" id="injected">';
+    await page.goto(address(scene.gateway));
+    await sees(page, "#health", "healthy");
+    await sees(page, "#risks", "Nothing is at risk");
+    await sees(page, "#group .summary", "Saving goes on if 1 machine fails");
+    for (const payment of scene.late) await call(scene.gateway, "sendrawtransaction", payment, null, null, label, 1);
+    await call(scene.groupBuilder, "generateblock", scene.address, []);
+    await sees(page, "#risks .summary", "25 deadlines missed");
+    await sees(page, "#notices", "25 saved packages have missed their deadlines");
+    await sees(page, "#risks td", label);
+    await counts(page, "#injected", 0);
+    await counts(page, "#risks tbody tr", 20);
+    await page.getByRole("button", { name: "Next" }).click();
+    await counts(page, "#risks tbody tr", 5);
+    await sees(page, "#risks td", "missed block 1");
+  },
+
   async group(page) {
     await page.goto(address(scene.members[0]));
     await sees(page, "#group .summary", "Saving goes on if 1 machine fails");
@@ -155,7 +176,7 @@ async function main() {
     page.on("pageerror", (error) => faults.push(error.stack));
     page.on("console", (line) => /Failed to load resource/.test(line.text()) || faults.push(line.text()));
     page.on("request", (request) => {
-      const isOurs = [wallet, scene.members[0]].some((node) => new URL(request.url()).host === new URL(node.rpc).host);
+      const isOurs = [wallet, scene.gateway, scene.members[0]].some((node) => new URL(request.url()).host === new URL(node.rpc).host);
       if (!isOurs || request.method() !== "GET") faults.push(`${request.method()} ${request.url()}`);
     });
     await page.goto(address(wallet));

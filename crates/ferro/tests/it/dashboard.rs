@@ -73,11 +73,15 @@ fn the_page_works_in_a_browser() {
     let payments: Vec<Tx> = (20..30).map(|coin| payment(coin, 500)).collect();
     let entry = |node: &Node| json!({"rpc": node.entry.rpc, "auth": node.entry.auth});
     let group = Network::start("--nodes 4 --builders 1 --group 3");
+    let gateway = group.gateway(1.., 2);
     let scene = json!({
+        "gateway": entry(&gateway),
+        "groupBuilder": entry(&group[0]),
         "members": [entry(&group[1]), entry(&group[2])],
         "builder": entry(&network[0]),
         "wallet": entry(&network[2]),
         "payments": hexes(&payments),
+        "late": hexes(&Vec::from_iter((50..75).map(|coin| payment(coin, 500)))),
         "justice": hexes([&child_of(&payment(40, 500), 0, 500)]),
         "family": hexes(&family),
         "familyTxid": id(&family[1]),

@@ -18,8 +18,15 @@ const ECHO_TIME: Duration = Duration::from_secs(10);
 /// Stops a refill, or a block that confirms everything, from exhausting memory.
 const MAX_REMEMBERED: usize = 1 << 18;
 /// An ending may die with its node, so what blocks and ladders do is told all the same.
-const VOIDED_BY_ENDING: [&str; 5] =
-    ["displaced", "waiting", "restored", "delivered", "builder-refused"];
+const VOIDED_BY_ENDING: [&str; 7] = [
+    "displaced",
+    "waiting",
+    "restored",
+    "delivered",
+    "builder-refused",
+    "at-risk",
+    "missed-deadline",
+];
 /// These say that a package is open. After a block, only `revived` may be the first to.
 const VOIDED_BY_BLOCK: [&str; 5] = ["saved", "displaced", "waiting", "restored", "climbed"];
 
@@ -109,6 +116,11 @@ impl Echoes {
         match event["event"].as_str() {
             // These change no state, and nodes hear them in any order. Each is a story of its own.
             Some("delivered" | "builder-refused") => (hash, hash),
+            // Members' pools may give different reasons for the same trouble.
+            Some(name @ ("at-risk" | "missed-deadline")) => {
+                let hash = self.hasher.hash_one((name, self.package_hash(event)));
+                (hash, hash)
+            }
             _ => (self.package_hash(event), hash),
         }
     }

@@ -18,6 +18,7 @@ mod pooling;
 mod prices;
 mod readiness;
 mod receiving;
+mod risks;
 mod snapshots;
 mod wallets;
 mod watching;
@@ -328,6 +329,9 @@ impl Node {
             Call::FromStranger(call) => {
                 self.handle_call(id, *call, Sequence { submitter: Submitter::Stranger, ..sequence })
             }
+            Call::Noted(memo, call) => {
+                self.handle_call(id, *call, Sequence { memo: Some(memo), ..sequence })
+            }
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
@@ -380,6 +384,7 @@ impl Node {
             Call::Test { txs, max_feerate } => {
                 self.handle_test(id, Test { txs, max_feerate, submitter: sequence.submitter })
             }
+            Call::AtRisk(query) => self.handle_risks(id, query),
             Call::PackageStatus(txid) => {
                 self.handle_status(StatusQuery { id, txid, until: Moment::NEVER })
             }

@@ -31,7 +31,7 @@ use crate::reconciler::{Reconciler, at_least_made};
 use crate::record::{Record, RecordKind, Rung, Submitter, Terms};
 use crate::siblings::{joined_to, without_conflicts};
 use crate::status::{latest, spendable};
-use crate::{Reply, StorageError};
+use crate::{Deadline, Memo, Reply, StorageError};
 
 /// Who makes a call, and where it stands.
 #[derive(Clone, Copy)]
@@ -96,7 +96,7 @@ impl PendingRecord {
 
     /// Judges any call but an import, which is another node's verdict already.
     pub fn of(
-        Paired { request, ancestors, is_lone, submitter }: Paired,
+        Paired { request, ancestors, is_lone, submitter, memo }: Paired,
         horizon: &Horizon<'_>,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
@@ -110,15 +110,19 @@ impl PendingRecord {
             Request::Abandon(txid) => Self::abandonment(txid, origin, reconciler, cx),
             Request::Import(_) => unreachable!("an import is not judged"),
         }?;
+        draft.body.record.memo = memo;
         if let Some(old) =
             draft.relations.repeats.and_then(|old| old.slot(&reconciler.records.catalog))
         {
             let old = reconciler.records.read(old)?;
             keep_ancestors(&mut draft.body, &old);
+            let is_wanted = draft.repeated(reconciler).is_some();
+            keep_memo(&mut draft.body.record, (&old.record, is_wanted), cx);
             if keep_lighter(&mut draft.body.record, &old.record, cx) {
                 draft.body.record.priority = draft.body.record.priority.max(old.record.priority);
             }
         }
+        cx.fit_record_to_group(&mut draft.body.record);
         Ok(draft)
     }
 
@@ -148,6 +152,7 @@ impl PendingRecord {
         let mut record = new_record(origin, terms, members, &client_package.ancestors, cx);
         limits::check(&record).map_err(|excess| Reply::Judged(Err(excess.into())))?;
         record.is_verified = is_verified;
+        record.fees_sat.push(accepted.members.iter().map(|member| member.fee_sat).sum());
         client_package.is_verified = has_verified(&record, &client_package.txs);
         if strangers::is_needless(&record, &verdict, &reconciler.records)? {
             return Err(Reply::Judged(Ok(verdict.accepted)).into());
@@ -226,6 +231,7 @@ impl PendingRecord {
         let least = least_rung(picked, (&ladder, &ancestors), reconciler, cx)?;
         // Last, so that a gateway does not try again a call that is refused in any case.
         let relations = origin.horizon.relate(&mut record, reconciler, cx)?;
+        record.note_fees(cx.chain);
         let (body, needs_blocks) = body_of(record, cx);
         Ok(Self {
             body,
@@ -389,6 +395,21 @@ pub(super) fn keep_ancestors(Body { record, confirmed_ancestors, .. }: &mut Body
     let is_recent = |tx: &Tx| recent.iter().any(|other| other.txid() == tx.txid());
     if !confirmed.iter().all(is_recent) {
         *confirmed_ancestors = EncodedTxs::new(&filled_up(confirmed, recent));
+    }
+}
+
+/// Gives a repeat the fees that the chain has forgotten since. If the `old` record is wanted, it also gets as much of
+/// that one's memo as it does not say anew.
+pub(super) fn keep_memo(record: &mut Record, (old, is_wanted): (&Record, bool), cx: &Context<'_>) {
+    if record.fees_sat.iter().all(|fee_sat| *fee_sat == 0) {
+        record.fees_sat.clone_from(&old.fees_sat);
+    }
+    record.fees_sat.iter_mut().zip(&old.fees_sat).for_each(|(own, old)| *own = (*own).max(*old));
+    if let Some(memo) = old.memo.as_deref().filter(|_| is_wanted) {
+        // Only a record that has fired can count blocks.
+        let deadline = memo.deadline.and_then(|_| old.due_height(cx)).map(Deadline::Height);
+        let own = record.memo.as_deref().cloned().unwrap_or_default();
+        record.memo = own.over(&Memo { deadline, ..memo.clone() }).shared();
     }
 }
 

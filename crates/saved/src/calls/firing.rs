@@ -151,6 +151,7 @@ impl Fired {
         keep_best(&mut record, &self.twins, cx);
         shed_excess(&mut record);
         set_priorities(&mut record, cx);
+        record.note_fees(cx.chain);
         Ok(self.what_is_left(body_of(record, cx).0, reconciler, cx)?.1)
     }
 
@@ -213,6 +214,7 @@ impl Fired {
         let terms = Terms::of_children(&self.children, deadline_height);
         Record {
             goal: self.goal,
+            memo: self.memo.clone(),
             fuse: Some(Box::new(self.fuse.clone())),
             ..Record::new(timestamp, terms, self.txs.clone().into())
         }

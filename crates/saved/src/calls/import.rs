@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use ferro_chain::Tx;
 
-use super::draft::{PendingRecord, Then, imported_progress, keep_ancestors, settled_state};
+use super::draft::{
+    PendingRecord, Then, imported_progress, keep_ancestors, keep_memo, settled_state,
+};
 use super::relations::{Handle, Relations};
 use super::request::ImportOutcome;
 use super::stop::Stop;
@@ -313,6 +315,7 @@ pub(super) fn take_over(
     // Its node may not have seen the reorganization that gave this one its ancestors.
     let held = records.read(copy)?;
     keep_ancestors(body, &held);
+    keep_memo(&mut body.record, (&held.record, catalog[copy].is_wanted()), cx);
     keep_witnesses(&mut body.record, &held.record, cx);
     shed_excess(&mut body.record);
     if catalog[copy].is_wanted() {

@@ -38,6 +38,7 @@ mod unpooled;
 mod witnesses;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use ferro_chain::Tx;
 use ferro_pool::{Reason, Refusal, SignatureCheck};
@@ -48,6 +49,7 @@ use super::context::{ClientPackage, Context};
 use super::reconciler::Reconciler;
 use super::record::Submitter;
 use super::settings::SavedSettings;
+use crate::Memo;
 use crate::{BatchId, CallId, Reply, StorageError};
 use direct::{Direct, Saving};
 use draft::ancestors_kept_out;
@@ -83,6 +85,7 @@ struct Waiting {
     id: CallId,
     request: Request,
     submitter: Submitter,
+    memo: Option<Arc<Memo>>,
     position: Position,
     /// Whether it is a record that a member has parked, so that nobody waits for an answer.
     is_adoption: bool,
@@ -144,7 +147,7 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { batch, routing, submitter, is_free, premise }: Sequence,
+        Sequence { batch, routing, submitter, is_free, premise, memo }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
@@ -160,7 +163,7 @@ impl Calls {
             // Its first try may be stuck in the log, and it must not wait for that.
             footprint.set_apart();
         }
-        let call = Waiting { id, request, submitter, position, is_adoption: false, is_free };
+        let call = Waiting { id, request, submitter, memo, position, is_adoption: false, is_free };
         let ready = self.line.enter(footprint, batch, Step::Judge(call));
         self.advance(ready, reconciler, cx);
     }
@@ -330,7 +333,7 @@ impl Calls {
             }
             Request::Abandon(_) | Request::Import(_) => None,
         };
-        check.map_or(Ok(paired), Err)
+        check.map_or_else(|| Ok(Paired { memo: call.memo.clone(), ..paired }), Err)
     }
 
     /// Fits a reply to what its caller sent, and remembers what it refuses for fee alone.

@@ -5,6 +5,7 @@
 //! package with it. The rest of the node sees only that package, and the caller only its own part.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use ferro_chain::{ChainView, Tx};
 use ferro_linearize::MAX_TXS;
@@ -15,7 +16,7 @@ use super::refused::Refused;
 use super::request::{LadderVerdict, Request};
 use crate::ladder::goal::Goal;
 use crate::record::Submitter;
-use crate::{CallId, Reply};
+use crate::{CallId, Memo, Reply};
 
 /// Remembers refused parents, and adds them to the calls that spend them.
 #[derive(Debug)]
@@ -49,6 +50,7 @@ pub(crate) struct Paired {
     /// Whether it came by `sendrawtransaction`.
     pub is_lone: bool,
     pub submitter: Submitter,
+    pub memo: Option<Arc<Memo>>,
 }
 
 impl Pairing {
@@ -67,6 +69,7 @@ impl Pairing {
         now: Moment,
     ) -> Paired {
         self.refused.forget_expired(now);
+        let submitter = self.submitter;
         let (mut is_payment, mut ancestors, mut rungs) = (false, Vec::new(), Vec::new());
         let (added, txs) = match &mut request {
             Request::Submit(submission) => {
@@ -94,12 +97,12 @@ impl Pairing {
                 (added, ladder.parents.clone())
             }
             Request::Abandon(_) | Request::Import(_) => {
-                return Paired { request, ancestors, is_lone: false, submitter: self.submitter };
+                return Paired { request, ancestors, is_lone: false, submitter, memo: None };
             }
         };
         let is_lone = is_payment && txs.len() == added + 1;
         self.open.insert(id, OpenCall { txs, rungs, is_payment, added });
-        Paired { request, ancestors, is_lone, submitter: self.submitter }
+        Paired { request, ancestors, is_lone, submitter, memo: None }
     }
 
     /// The same, for a package that is only to be judged.

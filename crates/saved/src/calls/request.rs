@@ -1,10 +1,13 @@
 //! The calls that change what is saved, and their answers.
 
+use std::sync::Arc;
+
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 
 use crate::StorageError;
+use crate::memo::Memo;
 use crate::record::Premise;
 use crate::record::Submitter;
 use crate::transfer::Import;
@@ -24,6 +27,8 @@ pub struct Sequence {
     pub is_free: bool,
     /// What that record rested on.
     pub premise: Option<Box<Premise>>,
+    /// What its wallet says of a submission or an arming.
+    pub memo: Option<Arc<Memo>>,
     /// Whose quota it uses.
     pub submitter: Submitter,
 }

@@ -14,7 +14,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
 
 pub(super) use self::entry::{Entry, State, Told};
-use self::priced::PricedBytes;
+pub(super) use self::priced::PricedBytes;
 pub use self::stats::SavedStats;
 use super::disk::format::Serial;
 use super::index::SubjectIndex;
@@ -65,8 +65,16 @@ struct Serials {
 }
 
 /// A record's place in the catalog. It is used again after the record ends.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct RecordSlot(u32);
+
+impl RecordSlot {
+    pub(super) const LAST: Self = Self(u32::MAX);
+
+    pub(super) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
 
 /// Orders records best first.
 pub(super) type Rank = (Reverse<Priority>, RecordSlot);

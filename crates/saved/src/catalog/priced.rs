@@ -7,7 +7,7 @@ use ferro_wire::courier::Priority;
 
 /// Sizes by priority. A question costs only the priorities between its price and the last one's.
 #[derive(Debug, Default)]
-pub(super) struct PricedBytes {
+pub(crate) struct PricedBytes {
     by_priority: BTreeMap<Priority, u64>,
     /// The last price that was asked about, and the bytes that pay it.
     mark: Cell<(Priority, u64)>,

@@ -15,6 +15,7 @@ use super::progress::{Progress, read_block, write_block};
 use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::limits::MAX_TXS;
+use crate::memo::Memo;
 use crate::record::{
     CountStart, Fuse, MAX_RUNGS, PackageId, Premise, Record, Rung, Submitter, Terms,
 };
@@ -59,6 +60,8 @@ mod tag {
     pub const GOAL: u8 = 14;
     pub const SIGHTINGS: u8 = 15;
     pub const REPEATED_AT: u8 = 16;
+    pub const MEMO: u8 = 17;
+    pub const FEES: u8 = 18;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -327,6 +330,12 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     if let Some(sightings) = &record.sightings {
         extend(tag::SIGHTINGS, true, &|value| _ = sightings.write(value));
     }
+    if let Some(memo) = &record.memo {
+        extend(tag::MEMO, true, &|value| _ = memo.write(None, value));
+    }
+    extend(tag::FEES, !record.fees_sat.is_empty(), &|value| {
+        value.list(&record.fees_sat, |value, fee_sat| value.varint(*fee_sat));
+    });
     bytes.u8(0);
 }
 
@@ -361,6 +370,12 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             }
             tag::GOAL => record.goal = Goal::read(&mut value)?,
             tag::SIGHTINGS => record.sightings = Some(Sightings::read(&mut value)?),
+            tag::MEMO => record.memo = Memo::read(&mut value)?.0.shared(),
+            tag::FEES => {
+                for _ in 0..value.varint()?.min(MAX_RUNGS as u64) {
+                    record.fees_sat.push(value.varint()?);
+                }
+            }
             tag::IMPORTED => record.is_imported = true,
             _ => return Err(WireError::Invalid("extension of a record")),
         }

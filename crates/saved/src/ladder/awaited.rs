@@ -53,6 +53,12 @@ impl Awaited {
     }
 }
 
+/// What has yet to confirm for a ladder on this rung to have met its goal. `None` if the record is no ladder.
+pub(crate) fn goal_txids(ladder: &Record, rung: usize, cx: &Context<'_>) -> Option<Vec<Txid>> {
+    let child = &ladder.rungs().get(rung)?.child;
+    Some(Awaited::of(ladder, cx).map_or_else(|| vec![child.txid()], |awaited| awaited.parents))
+}
+
 /// Those of `txs` that are among `heirs` or their ancestors, in the same order. The others are *side members*.
 pub(super) fn lineage(txs: &[Tx], heirs: impl IntoIterator<Item = Txid>) -> Vec<Tx> {
     let mut others = BTreeMap::from_iter(txs.iter().map(|tx| (tx.txid(), tx)));

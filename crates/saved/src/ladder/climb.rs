@@ -35,7 +35,7 @@ pub(crate) struct Climb {
     pub deadline_height: u32,
     pub goal: Goal,
     /// As of its last review.
-    pub(super) is_goal_confirmed: bool,
+    pub is_goal_confirmed: bool,
     /// Since when only blocks that this node lacks have brought its deadline near.
     lacks_blocks_since: Option<Moment>,
     top: u8,

@@ -36,6 +36,7 @@ use super::catalog::RecordSlot;
 use super::context::Context;
 use super::record::Record;
 use super::work_queue::Urgency;
+pub(super) use awaited::goal_txids;
 use climb::Climb;
 use doubts::Doubts;
 pub(super) use rule::BLOCKS_ON_TOP;

@@ -221,7 +221,7 @@ fn makes_next_block(txs: &[Tx], goal: &[Txid], entry: &Entry, cx: &mut Context<'
     fits(&lineage(txs, goal.iter().copied())) || entry.feerate.cmp_rate(safe_price(cx)).is_gt()
 }
 
-pub(super) fn is_for_the_floor(refusal: &Refusal) -> bool {
+pub(crate) fn is_for_the_floor(refusal: &Refusal) -> bool {
     matches!(refusal.reason, Reason::MempoolMinFee | Reason::MinRelayFee)
 }
 

@@ -38,6 +38,7 @@ use super::log_requests::LogRequests;
 use super::offer::{offer, swap_lighter};
 use super::record::{Record, Terms};
 use super::records::Records;
+use super::risk::Risks;
 use super::scanner::BlockScanner;
 use super::siblings;
 use super::stamps::Timestamp;
@@ -56,6 +57,7 @@ pub(super) struct Reconciler {
     pub(super) records: Records,
     pub(super) ladders: Ladders,
     pub(super) moving_deadlines: MovingDeadlines,
+    pub(super) risks: Risks,
     pub(super) work_queue: WorkQueue,
     pub(super) scanner: BlockScanner,
     pub(super) events: Events,
@@ -284,11 +286,8 @@ impl Reconciler {
         let was_readmitted = is_pooled && !was_pooled && !is_news;
         let mut shown = Shown::new(record, rung, &txs, cx);
         shown.is_partial |= is_dormant;
-        self.publish(
-            slot,
-            Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted },
-            cx.clock.now,
-        );
+        let placement = Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted };
+        self.publish(slot, placement, cx);
     }
 
     /// What the state of a record should say now.
@@ -498,6 +497,7 @@ impl Reconciler {
             self.records.catalog.update(slot, |entry| (entry.state, entry.told) = (state, told));
             let rank = self.records.catalog.rank(slot);
             self.work_queue.remove(rank);
+            self.risks.remove(slot);
             if confirmed_rung.is_some() && is_same_rung {
                 self.records.cache.release_confirmed(rank);
             } else {
@@ -594,7 +594,7 @@ impl Reconciler {
     }
 
     /// Tells the catalog, the courier, gossip and clients where a reconciliation has left a record.
-    fn publish(&mut self, slot: RecordSlot, placement: Placement, now: Moment) {
+    fn publish(&mut self, slot: RecordSlot, placement: Placement, cx: &Context<'_>) {
         let Placement { shown, is_pooled, refusal, missing, is_news, was_readmitted } = placement;
         let Records { catalog, cache, .. } = &mut self.records;
         let (old, state) = (catalog[slot], if is_pooled { State::Pooled } else { State::Waiting });
@@ -608,12 +608,14 @@ impl Reconciler {
         });
         let is_newly_out =
             !is_pooled && (is_news || (old.state, old.is_under_floor) != (state, is_under_floor));
-        cache.hold(catalog.rank(slot), shown.clone(), is_pooled, is_news, now);
+        cache.hold(catalog.rank(slot), shown.clone(), is_pooled, is_news, cx.clock.now);
         let is_back = is_pooled && old.told != Told::Nothing;
         cache.ask_for(cache.parcel(slot).filter(|_| is_back).map(Effect::Retry));
         // Our peers have heard of it before. They may have dropped it, even while we were down.
         cache.ask_for(was_readmitted.then(|| Effect::Reoffer(shown.txs.clone())));
         self.note_outside(slot, &shown.record);
+        let hindrance = (refusal.as_ref().filter(|_| !is_pooled), missing.is_some());
+        self.note_risk((slot, &shown), hindrance, cx);
         // It may now count as an armed record's parent, and the pool will not say so.
         self.records.just_saved.extend(is_newly_out.then(|| shown.record.clone()));
         if is_back || was_readmitted {

@@ -22,6 +22,7 @@ mod refills;
 mod remainders;
 mod repeats;
 mod restores;
+mod risks;
 mod salvage;
 mod samples;
 mod scenarios;

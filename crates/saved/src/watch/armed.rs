@@ -5,15 +5,18 @@ use std::collections::BTreeSet;
 
 use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, Coin, GENESIS_TXID, OutPoint, Tip, Tx, Txid, rules};
+use ferro_linearize::FeeRate;
 use ferro_pool::{Pool, Reason, Refusal};
 use ferro_wire::{Reader, WireError};
 
 use super::codec::Codec;
+use crate::ancestors::pooled_tx;
 use crate::disk::format::EncodedTxs;
 use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
+use crate::memo::Memo;
 use crate::record::{Fired, Fuse, MAX_RUNGS, Premise};
 use crate::stamps::Timestamp;
 
@@ -54,6 +57,10 @@ pub struct Armed {
     pub ladder: Option<(u32, u32)>,
     /// What that ladder pays for.
     pub goal: Goal,
+    /// What its wallet has said of it.
+    pub memo: Memo,
+    /// What its package or its top rung pays, if that is known. A ladder may pay more.
+    pub best: Option<FeeRate>,
     /// The tip when it was first armed, or 0 if an earlier release armed it.
     pub(super) height: u32,
     /// Its funding, if the chain had that when it was armed.
@@ -117,6 +124,8 @@ impl Arming {
             awaited: self.missing_parents(pool, chain),
             ladder: self.ladder.as_ref().map(|(children, blocks)| (children.len() as u32, *blocks)),
             goal: Goal::of(&self.txs, children, self.rung_is_goal, chain),
+            memo: Memo::default(),
+            best: self.best_feerate(pool, chain),
             height: chain.tip().height,
             // The chain is known to have had every genesis coin.
             sightings: Sightings::of(
@@ -126,6 +135,40 @@ impl Arming {
             txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
             twins: Box::default(),
         }))
+    }
+
+    /// What its package or its top rung pays, if the node has all the parents. Otherwise a top rung that spends the same
+    /// coins as the first is known to pay at least what it adds to that one's fee.
+    fn best_feerate(&self, pool: &Pool, chain: &dyn ChainView) -> Option<FeeRate> {
+        let (first, top) = (self.package(0), self.top_package());
+        let outputs_sat =
+            |tx: &Tx| tx.outputs().try_fold(0, |sum, it| it.value_sat.checked_add(sum));
+        let value_sat = |coin: OutPoint| {
+            let member = top.iter().find(|tx| tx.txid() == coin.txid).cloned();
+            match member.or_else(|| pooled_tx(pool, &coin.txid)) {
+                Some(parent) => Some(parent.output(coin.vout)?.value_sat),
+                None => Some(chain.coin(&coin)?.value_sat),
+            }
+        };
+        let fee_sat = |tx: &Tx| {
+            let inputs_sat = tx.outpoints().try_fold(0, |sum, it| value_sat(it)?.checked_add(sum));
+            inputs_sat?.checked_sub(outputs_sat(tx)?)
+        };
+        let added_sat = || {
+            let (first, top) = (first.last()?, top.last()?);
+            (first != top && first.outpoints().eq(top.outpoints())).then_some(())?;
+            outputs_sat(first)?.checked_sub(outputs_sat(top)?)
+        };
+        let known_sat = top.iter().try_fold(0, |sum, tx| fee_sat(tx)?.checked_add(sum));
+        self.top_feerate(known_sat.or_else(added_sat)?)
+    }
+
+    fn top_feerate(&self, fee_sat: u64) -> Option<FeeRate> {
+        Some(FeeRate::new(fee_sat.try_into().ok()?, self.top_package().iter().map(Tx::vsize).sum()))
+    }
+
+    fn top_package(&self) -> Vec<Tx> {
+        self.package(self.ladder.as_ref().map_or(0, |(children, _)| children.len() - 1))
     }
 
     /// The transactions outside it that its first rung spends.
@@ -223,6 +266,17 @@ impl Armed {
         &self.txids[self.txids.len() - self.ladder.map_or(0, |(count, _)| count as usize)..]
     }
 
+    /// Its deadline, in blocks after its start.
+    pub fn blocks(&self) -> Option<u32> {
+        self.ladder.map(|(_, blocks)| blocks).or(self.memo.blocks())
+    }
+
+    /// Takes a memo, and its word on the fee.
+    pub(crate) fn annotate(&mut self, memo: Memo) {
+        let told = memo.fee_sat.and_then(|fee_sat| self.open().ok()?.top_feerate(fee_sat));
+        (self.best, self.memo) = (told.or(self.best), memo);
+    }
+
     /// Fails unless it is what [`Arming::vet`] could have made.
     pub(crate) fn open(&self) -> Result<Arming, WireError> {
         let mut reader = Reader::new(&self.txs);
@@ -241,11 +295,12 @@ impl Armed {
 
     /// What it [opens](Self::open) to, with the stamp and the index of its row.
     pub(super) fn fired(&self, arming: Arming, armed_at: Timestamp, index: u64) -> Fired {
-        let (children, blocks) = arming.ladder.unwrap_or_default();
+        let ((children, _), blocks) =
+            (arming.ladder.unwrap_or_default(), self.blocks().unwrap_or(0));
         let (funding, awaited) = (self.funding, self.awaited[..].into());
         let fuse = Fuse { armed_at, blocks, funding, awaited, ..Fuse::default() };
-        let twins = decoded(&self.twins);
-        Fired { txs: arming.txs, children, goal: self.goal, twins, fuse, index }
+        let (twins, memo) = (decoded(&self.twins), self.memo.clone().shared());
+        Fired { txs: arming.txs, children, goal: self.goal, memo, twins, fuse, index }
     }
 
     /// That its funding goes to its missing parent, or else that it gets the first coin which it does not create.
@@ -269,6 +324,7 @@ impl Armed {
     pub(super) fn repeats(&self, earlier: &Self) -> bool {
         (self.funding, self.ladder, &self.txs) == (earlier.funding, earlier.ladder, &earlier.txs)
             && earlier.goal.repeated(self.goal) == earlier.goal
+            && self.memo.clone().over(&earlier.memo) == earlier.memo
     }
 
     /// A repeat waits for the same parents as the arming before it, counts from the same block, and keeps
@@ -277,6 +333,8 @@ impl Armed {
         let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
         (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
         self.goal = earlier.goal.repeated(self.goal);
+        self.best = self.best.or(earlier.best);
+        self.annotate(self.memo.clone().over(&earlier.memo));
         self.sightings = self.sightings.take().or_else(|| earlier.sightings.clone());
         let mut others =
             [&earlier.twins, &earlier.txs, &self.twins].map(|txs| decoded(txs)).concat();
@@ -295,8 +353,20 @@ impl Armed {
 
     pub(super) fn read_without_height(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let ((funding, txids), (awaited, (ladder, txs))) = Codec::read(reader)?;
-        let (goal, height, twins) = Default::default();
-        Ok(Self { funding, txids, awaited, ladder, goal, txs, height, sightings: None, twins })
+        let (goal, memo, best, height, sightings, twins) = Default::default();
+        Ok(Self {
+            funding,
+            txids,
+            awaited,
+            ladder,
+            goal,
+            memo,
+            best,
+            txs,
+            height,
+            sightings,
+            twins,
+        })
     }
 
     pub(super) fn lacks_awaited_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {
@@ -305,7 +375,8 @@ impl Armed {
 
     pub(super) fn disk_bytes(&self) -> u64 {
         let id_bytes = size_of_val(&*self.txids) + size_of_val(&*self.awaited);
-        (OVERHEAD_BYTES + id_bytes + self.txs.len() + self.twins.len()) as u64
+        let label_bytes = self.memo.label.as_ref().map_or(0, |label| label.as_str().len());
+        (OVERHEAD_BYTES + id_bytes + label_bytes + self.txs.len() + self.twins.len()) as u64
     }
 }
 

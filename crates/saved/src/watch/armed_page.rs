@@ -37,6 +37,8 @@ pub struct ArmedPage {
     pub next: Option<u32>,
     /// How many there are from the start of this page on. It is not counted for a channel.
     pub total: usize,
+    /// The rows that were read, and that have fired or were not asked for.
+    pub passed_over: usize,
 }
 
 impl ArmedPage {
@@ -46,7 +48,7 @@ impl ArmedPage {
         store: &Store,
     ) -> Result<Self, StorageError> {
         let (ArmedQuery { funding, txid, limit, .. }, start) = (query, Slot(query.start));
-        let (mut slots, count): (Box<dyn Iterator<Item = Slot>>, _) = match (funding, txid) {
+        let (slots, count): (Box<dyn Iterator<Item = Slot>>, _) = match (funding, txid) {
             (Some(funding), _) => (Box::new(table.channel(funding, start)), 0),
             (_, Some(txid)) => {
                 let mut slots = Vec::from_iter(table.index.find(Subject::Tx(txid)).map(Slot));
@@ -57,17 +59,28 @@ impl ArmedPage {
             }
             _ => (Box::new(table.armed.members_from(start)), table.armed.count_from(start)),
         };
-        let is_wanted = |armed: &&Armed| {
+        let is_wanted = |armed: &Armed| {
             (funding.is_none() || armed.funding == funding)
                 && txid.is_none_or(|txid| armed.txids.contains(&txid))
         };
-        let (mut page, mut bytes) = (Self { total: count, ..Self::default() }, 0);
+        let page = Self::of((slots, limit), is_wanted, table, store)?;
+        Ok(Self { total: count.saturating_sub(page.passed_over), ..page })
+    }
+
+    /// Reads the first so many of `slots`. It counts no total.
+    pub(super) fn of(
+        (mut slots, limit): (impl Iterator<Item = Slot>, usize),
+        is_wanted: impl Fn(&Armed) -> bool,
+        table: &Table,
+        store: &Store,
+    ) -> Result<Self, StorageError> {
+        let (mut page, mut bytes, is_wanted) = (Self::default(), 0, |it: &&Armed| is_wanted(it));
         for slot in slots.by_ref().take(limit.min(MAX_RECORDS)) {
             let row = read::<Row>(Key::Row(slot), store)?.filter(|_| !table.fired.contains(slot));
             let Some((row, armed)) =
                 row.as_ref().and_then(|row| Some((row, row.item.armed().filter(is_wanted)?)))
             else {
-                page.total = page.total.saturating_sub(1);
+                page.passed_over += 1;
                 continue;
             };
             page.records.push((armed.clone(), row.stamp));

@@ -42,8 +42,7 @@ pub(super) fn count_start(
     let mut least_height = if parents.len() == 1 { 0 } else { latest };
     let locked_height = locked_height(arming, &*chain);
     // It was armed for its lock: that had yet to end, or its parents were too old to be meant.
-    let is_past =
-        latest.saturating_add(armed.ladder.map_or(0, |(_, blocks)| blocks)) <= armed.height;
+    let is_past = latest.saturating_add(armed.blocks().unwrap_or(0)) <= armed.height;
     if had_parents && (locked_height > armed.height || is_past) {
         least_height = least_height.max(locked_height);
     }

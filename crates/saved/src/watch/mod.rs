@@ -6,7 +6,7 @@
 //! | Part | What it owns or does |
 //! |---|---|
 //! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
-//! | [`table`] | An index of the rows, and the findings. |
+//! | [`bids`], [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
@@ -16,6 +16,7 @@
 mod adoption;
 mod armed;
 mod armed_page;
+mod bids;
 mod changes;
 mod codec;
 mod contests;
@@ -44,6 +45,7 @@ use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, ChainView, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
+use ferro_wire::courier::Priority;
 use ferro_wire::{Moment, WireError};
 
 use super::calls::Calls;
@@ -203,6 +205,21 @@ impl Watcher {
 
     pub fn armed_page(&self, query: ArmedQuery, store: &Store) -> Result<ArmedPage, StorageError> {
         ArmedPage::read(query, &self.table, store)
+    }
+
+    pub fn bids(&self) -> &bids::Bids {
+        &self.table.bids
+    }
+
+    /// So many of the armed records from a slot on that cannot pay `price`.
+    pub fn under_price(
+        &self,
+        price: Priority,
+        (start, limit): (u32, usize),
+        store: &Store,
+    ) -> Result<ArmedPage, StorageError> {
+        let slots = self.table.bids.under(price, Slot(start));
+        ArmedPage::of((slots, limit), |_| true, &self.table, store)
     }
 
     pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {

@@ -116,6 +116,9 @@ impl WatchChange {
         for step in &mut self.steps {
             if let Step::Add(Stamped(Item::Armed(armed), _), _) = step {
                 cx.fit_to_group(&mut armed.goal, &mut armed.sightings);
+                if cx.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
+                    (armed.memo, armed.best) = Default::default();
+                }
             }
         }
     }

@@ -9,10 +9,10 @@ use ferro_wire::{Reader, WireError, Writer};
 use super::armed::{Armed, Arming};
 use super::codec::{Codec, codec_of_fields};
 use super::slots::Slot;
-use crate::Timestamp;
 use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::record::Fired;
+use crate::{Memo, Timestamp};
 
 /// The table's part of the store. A lone node writes in order of key, so the mark follows the findings.
 pub(crate) const KEYS: Range<u64> = 1 << 62..1 << 63;
@@ -24,6 +24,8 @@ pub(super) const SERIALS_PER_MS: u64 = 1 << 12;
 const HAS_STAMP: u8 = 0x80;
 /// In the same byte, says that an armed record's [`Sightings`] come before that.
 const HAS_SIGHTINGS: u8 = 0x40;
+/// The same for its [`Memo`], which comes between the two.
+const HAS_MEMO: u8 = 0x20;
 /// In the word that holds [`Row::judged_at`].
 const IS_COPY: u64 = 1 << 63;
 
@@ -283,7 +285,10 @@ impl Spender {
 impl Item {
     fn write<'a>(&self, stamp: Option<Timestamp>, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
         let sightings = self.armed().and_then(|armed| armed.sightings.as_deref());
-        let flag = stamp.map_or(0, |_| HAS_STAMP) | sightings.map_or(0, |_| HAS_SIGHTINGS);
+        let noted = self.armed().filter(|it| it.best.is_some() || it.memo != Memo::default());
+        let flag = stamp.map_or(0, |_| HAS_STAMP)
+            | sightings.map_or(0, |_| HAS_SIGHTINGS)
+            | noted.map_or(0, |_| HAS_MEMO);
         match self {
             Self::Watch(outpoint) => outpoint.write(bytes.u8(flag)),
             Self::Armed(armed) if armed.goal == Goal::Rung => armed.write(bytes.u8(flag | 2)),
@@ -294,6 +299,7 @@ impl Item {
             Self::HandOver(store) => store.write(bytes.u8(flag | 6)),
         };
         let bytes = sightings.iter().fold(bytes, |bytes, sightings| sightings.write(bytes));
+        let bytes = noted.iter().fold(bytes, |bytes, armed| armed.memo.write(armed.best, bytes));
         stamp.iter().fold(bytes, |bytes, stamp| bytes.u64(stamp.0))
     }
 }
@@ -305,7 +311,7 @@ impl Codec for Stamped {
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let kind = reader.u8()?;
-        let mut item = match kind & !(HAS_STAMP | HAS_SIGHTINGS) {
+        let mut item = match kind & !(HAS_STAMP | HAS_SIGHTINGS | HAS_MEMO) {
             0 => Item::Watch(Codec::read(reader)?),
             1 => Item::Armed(Box::new(Armed::read_without_height(reader)?)),
             2 => Item::Armed(Box::new(Codec::read(reader)?)),
@@ -320,10 +326,15 @@ impl Codec for Stamped {
             }
             _ => return Err(WireError::Invalid("kind of row")),
         };
-        match &mut item {
-            _ if kind & HAS_SIGHTINGS == 0 => {}
-            Item::Armed(armed) => armed.sightings = Some(Sightings::read(reader)?),
-            _ => return Err(WireError::Invalid("kind of row")),
+        if let Item::Armed(armed) = &mut item {
+            if kind & HAS_SIGHTINGS != 0 {
+                armed.sightings = Some(Sightings::read(reader)?);
+            }
+            if kind & HAS_MEMO != 0 {
+                (armed.memo, armed.best) = Memo::read(reader)?;
+            }
+        } else if kind & (HAS_SIGHTINGS | HAS_MEMO) != 0 {
+            return Err(WireError::Invalid("kind of row"));
         }
         let stamp = (kind & HAS_STAMP != 0).then(|| reader.u64().map(Timestamp));
         Ok(Self(item, stamp.transpose()?))

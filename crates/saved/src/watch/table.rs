@@ -7,6 +7,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::WireError;
 
 use super::armed::Armed;
+use super::bids::Bids;
 use super::codec::Codec;
 use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Row, Size};
 use super::slots::{Slot, SlotSet};
@@ -35,6 +36,7 @@ pub(super) struct Table {
     /// Those of the slots that hold armed records, and the disk that those take.
     pub armed: SlotSet,
     pub armed_bytes: u64,
+    pub bids: Bids,
     /// For each that has a funding outpoint, that outpoint's tag and then its slot.
     by_funding: BTreeSet<u64>,
     /// The same during a start, since a tree is quicker to build at once, and smaller then.
@@ -94,6 +96,7 @@ impl Table {
             index: SubjectIndex::with_capacity(seed, size.index_words as usize),
             armed,
             armed_bytes,
+            bids: Bids::default(),
             by_funding,
             loaded_fundings: Vec::with_capacity(
                 size.fundings as usize + SIZE_STEP.min(size.fundings) as usize,
@@ -290,6 +293,7 @@ impl Table {
             }
         }
         self.tombstones_by_age.remove(&(row.serial, slot));
+        self.bids.set(slot, None);
         let Self { watches, tombstones, listeners, .. } = self;
         [watches, tombstones, listeners].into_iter().for_each(|set| set.remove(slot));
         let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
@@ -378,6 +382,7 @@ impl Table {
             Item::Armed(armed) => {
                 self.armed.insert(slot);
                 self.armed_bytes += armed.disk_bytes();
+                self.bids.set(slot, armed.best.map(Into::into));
             }
             Item::Tombstone(_) => {
                 self.tombstones.insert(slot);

@@ -93,7 +93,7 @@ fn fire_if_due(
     {
         return None;
     }
-    let start = armed.ladder.map(|_| count_start((&arming, armed), &parents, cx));
+    let start = armed.blocks().map(|_| count_start((&arming, armed), &parents, cx));
     let mut fired = row.fired(armed, arming, row.judged_at + 1);
     fired.fuse.start = start.unwrap_or_default();
     let standing = fired.standing(reconciler, cx).ok()?;

@@ -219,7 +219,7 @@ impl Waking {
                 self.put_off.0.insert(slot);
             }
             None => {
-                if armed.ladder.is_some() {
+                if armed.blocks().is_some() {
                     fired.fuse.start = count_start((&arming, armed), &parents, cx);
                 }
                 parts.calls.fire(fired, parts.reconciler, cx);

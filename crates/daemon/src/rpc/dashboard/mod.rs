@@ -8,13 +8,14 @@ mod diagram;
 mod packages;
 mod peers;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use ferro_rpc::dashboard::{NODE_PAGE, files};
+use ferro_rpc::dashboard::{NODE_PAGE, RISKS_PER_PAGE, RisksWanted, files};
 use ferro_rpc::info::Status;
 
 use super::error::RpcError;
+use super::methods::risks;
 use super::{Backend, status};
 
 pub(super) fn routes() -> Router<Backend> {
@@ -23,7 +24,15 @@ pub(super) fn routes() -> Router<Backend> {
         .route("/dashboard/diagram", get(diagram::show))
         .route("/dashboard/packages", get(packages::show))
         .route("/dashboard/peers", get(peers::show))
+        .route("/dashboard/risks", get(show_risks))
         .route("/dashboard/status", get(show_status))
+}
+
+async fn show_risks(
+    State(backend): State<Backend>,
+    Query(RisksWanted { after }): Query<RisksWanted>,
+) -> Result<Json<risks::Page>, RpcError> {
+    Ok(Json(risks::read(&backend, risks::query(after.as_deref(), RISKS_PER_PAGE)?).await?))
 }
 
 async fn show_status(State(backend): State<Backend>) -> Result<Json<Status>, RpcError> {

@@ -1,11 +1,15 @@
 //! Leaving packages with the node before their time.
 
+use bitcoin::Amount;
 use ferro_chain::{Tx, Txid};
-use ferro_node::{Armed, ArmedPage, ArmedQuery, Arming, Call, Reply, SavedReply, WatchChange};
+use ferro_node::{
+    Armed, ArmedPage, ArmedQuery, Arming, Call, Deadline, Memo, Reply, SavedReply, WatchChange,
+};
 use ferro_pool::{Reason, Refusal};
 use serde::Serialize;
 use serde_with::skip_serializing_none;
 
+use super::risks::{LABEL, noted};
 use super::submit::{MAXBURNAMOUNT, RUNG_IS_GOAL, check_burns, package};
 use crate::rpc::args::Args;
 use crate::rpc::error::{Code, RpcError};
@@ -21,6 +25,12 @@ const FUNDING: Param = Param::optional(
     "`{txid, vout}` of the output that the missing parent spends. The record ends once a spend of \
      that output is `saved.keep_blocks` deep, if the parent is still missing",
 );
+const FEE_SAT: Param = Param::optional(
+    "fee_sat",
+    Kind::Number,
+    "what the node can tell without the missing parent",
+    "what the package or the top rung pays, for `listatrisk`",
+);
 const CHANNEL: Param = Param::required("funding", Kind::Object, "`{txid, vout}`");
 
 pub(super) const METHODS: &[Method] = &[
@@ -35,6 +45,14 @@ pub(super) const METHODS: &[Method] = &[
             Param::required("package", Kind::Array, "as in `submitpackage`"),
             FUNDING,
             MAXBURNAMOUNT,
+            LABEL,
+            FEE_SAT,
+            Param::optional(
+                "blocks",
+                Kind::Number,
+                "none",
+                "a deadline as in `armladder`, for `listatrisk`",
+            ),
         ],
         result: "that of `submitpackage`, without `fees`.",
         plan: |args| arm(args, package(args, "package")?, None),
@@ -58,6 +76,8 @@ pub(super) const METHODS: &[Method] = &[
             FUNDING,
             MAXBURNAMOUNT,
             RUNG_IS_GOAL,
+            LABEL,
+            FEE_SAT,
         ],
         result: "that of `armpackage`, for the first rung.",
         plan: |args| {
@@ -72,7 +92,7 @@ pub(super) const METHODS: &[Method] = &[
             CHANNEL,
             Param::optional("after", Kind::Number, "0", "the `next` of the page before"),
         ],
-        result: "`{armed: [{txids, missing, children?, blocks?, goal?}], next?}`. `missing` are the parents that \
+        result: "`{armed: [{txids, missing, label?, children?, blocks?, goal?}], next?}`. `missing` are the parents that \
                  were missing when it was armed.",
         plan: listarmed,
     },
@@ -97,8 +117,16 @@ fn arm(args: &Args, txs: Vec<Tx>, ladder: Option<(Vec<Tx>, u32)>) -> Result<Plan
     check_burns(args, all())?;
     let shown = Vec::from_iter(all().take(txs.len() + 1).cloned());
     let rung_is_goal = ladder.is_some() && args.optional("rung_is_goal")?.unwrap_or(false);
+    let deadline = args.optional("blocks")?.filter(|_| ladder.is_none()).map(Deadline::Blocks);
+    let fee_sat = args.optional("fee_sat")?;
+    if fee_sat > Some(Amount::MAX_MONEY.to_sat()) {
+        return Err(Code::InvalidParameter
+            .because("that is more than all coins")
+            .within("fee_sat"));
+    }
+    let memo = Memo { deadline, fee_sat, ..Memo::default() };
     let arming = Arming { txs, ladder, rung_is_goal, funding: args.optional("funding")? };
-    Ok(Plan::submit(args.routed(Call::Arm(arming)), move |reply| {
+    Ok(Plan::submit(noted(args, memo, Call::Arm(arming))?, move |reply| {
         let verdict = match reply {
             Reply::Saved(SavedReply::Watching(Ok(_))) => {
                 return Answer::of(verdict::Package::armed(&shown));
@@ -121,6 +149,7 @@ fn arm(args: &Args, txs: Vec<Tx>, ladder: Option<(Vec<Tx>, u32)>) -> Result<Plan
 struct Listed {
     txids: Vec<Id>,
     missing: Vec<Id>,
+    label: Option<String>,
     children: Option<Vec<Id>>,
     blocks: Option<u32>,
     goal: Option<&'static str>,
@@ -164,8 +193,9 @@ impl Listed {
         Self {
             txids: ids(armed.shown_txids()),
             missing: ids(&armed.awaited),
+            label: armed.memo.label.as_ref().map(ToString::to_string),
             children: armed.ladder.map(|_| ids(armed.child_txids())),
-            blocks: armed.ladder.map(|(_, blocks)| blocks),
+            blocks: armed.blocks(),
             goal: armed.ladder.map(|_| armed.goal.as_str()),
         }
     }

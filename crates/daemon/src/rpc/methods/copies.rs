@@ -137,7 +137,7 @@ fn page_of_armed(args: &Args, options: Options, limit: usize) -> Result<Plan, Rp
     let start = options.after.map_or(Ok(0), |text| u32::from_str_radix(&text, 16));
     let start = start.map_err(|_| bad("`after` is not valid"))?;
     let query = ArmedQuery { funding: None, txid: options.txid, start, limit };
-    Ok(read_armed(args, query, move |ArmedPage { records, next, total }| {
+    Ok(read_armed(args, query, move |ArmedPage { records, next, total, .. }| {
         let entries = records.iter().map(|(armed, stamp)| {
             let record = (!options.brief).then(|| Hex(armed.export(*stamp)));
             Entry { record, ..Entry::armed(armed, *stamp) }

@@ -13,6 +13,7 @@ mod network;
 mod peers;
 mod pool;
 mod proofs;
+pub(super) mod risks;
 pub(super) mod saved;
 mod spends;
 mod submit;
@@ -24,6 +25,7 @@ use super::method::Group;
 pub(super) const GROUPS: &[Group] = &[
     Group { title: "Submitting", methods: submit::METHODS },
     Group { title: "Saved packages", methods: saved::METHODS },
+    Group { title: "What is at risk", methods: risks::METHODS },
     Group { title: "Watching", methods: watching::METHODS },
     Group { title: "Arming", methods: arming::METHODS },
     Group { title: "Backups and copies", methods: copies::METHODS },

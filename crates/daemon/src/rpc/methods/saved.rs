@@ -24,11 +24,12 @@ pub(super) const METHODS: &[Method] = &[
         about: "Reports on the latest saved package that holds a transaction. Error -5 if there is \
                 none, and -28 if the node may have lost it.",
         params: &[TXID],
-        result: "`{state, txids, stamp, confirmations, refusal?, missing?, builders: {asked, \
+        result: "`{state, txids, stamp, label?, fee_sat?, deadline_height?, confirmations, refusal?, missing?, builders: {asked, \
                  total, holding, refusing: [{builder, refusal, age_s}]}, builders_heard, \
                  heartbeat_age_s, may_be_stale}`. `state` is `pooled`, `waiting`, `unknown`, \
                  `confirmed`, `conflicted` or `armed`. A ladder's `txids` have its present rung. \
-                 `stamp` is when it was saved, in microseconds since 1970. A waiting package has \
+                 `stamp` is when it was saved, in microseconds since 1970. `fee_sat` is what `txids` \
+                 pay, but for any that had confirmed by then. A waiting package has \
                  this node's present `refusal`, and an unknown one names its `missing` ancestor. \
                  `holding` counts the builders' receipts, and means nothing unless `asked` is \
                  true. A builder's refusal stays until that builder answers again.",
@@ -116,6 +117,9 @@ pub(in crate::rpc) struct Status {
     state: &'static str,
     txids: Vec<Id>,
     stamp: u64,
+    label: Option<String>,
+    fee_sat: Option<u64>,
+    deadline_height: Option<u32>,
     confirmations: u32,
     refusal: Option<Refusal>,
     missing: Option<Id>,
@@ -150,6 +154,9 @@ impl From<&PackageStatus> for Status {
             state: status.state.as_str(),
             txids: status.txids.iter().map(|&txid| txid.into()).collect(),
             stamp: status.timestamp.0,
+            label: status.label.as_ref().map(ToString::to_string),
+            fee_sat: status.fee_sat,
+            deadline_height: status.deadline_height,
             confirmations: status.confirmations,
             refusal: status.refusal.as_ref().map(Refusal::from),
             missing: status.missing.map(Id::from),

@@ -1,10 +1,13 @@
 //! Handing packages to the node.
 
 use ferro_chain::{Output, ScriptKind, Tx};
-use ferro_node::{Call, FeeCap, LadderSubmission, LadderVerdict, Reply, SavedReply, Submission};
+use ferro_node::{
+    Call, Deadline, FeeCap, LadderSubmission, LadderVerdict, Memo, Reply, SavedReply, Submission,
+};
 use ferro_pool::{Accepted, FeeRate, MemberOutcome, Reason, Refusal};
 use serde_json::value::RawValue;
 
+use super::risks::{DEADLINE_HEIGHT, LABEL, noted};
 use crate::rpc::amount::Coins;
 use crate::rpc::args::{Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
@@ -47,6 +50,8 @@ pub(super) const METHODS: &[Method] = &[
             ),
             MAXFEERATE,
             MAXBURNAMOUNT,
+            LABEL,
+            DEADLINE_HEIGHT,
         ],
         result: "`{package_msg, tx-results: {wtxid: {txid, other-wtxid?, vsize?, fees?: {base, \
                  effective-feerate?, effective-includes?}, error?}}, replaced-transactions, \
@@ -71,6 +76,7 @@ pub(super) const METHODS: &[Method] = &[
             Param::required("deadline_height", Kind::Number, "the height to be confirmed by"),
             MAXBURNAMOUNT,
             RUNG_IS_GOAL,
+            LABEL,
         ],
         result: "that of `submitpackage`, for the starting rung, or for the dearest if all are \
                  refused.",
@@ -86,6 +92,8 @@ pub(super) const METHODS: &[Method] = &[
             Param::required("hexstring", Kind::Text, "the transaction"),
             MAXFEERATE,
             MAXBURNAMOUNT,
+            LABEL,
+            DEADLINE_HEIGHT,
         ],
         result: "its txid.",
         plan: sendrawtransaction,
@@ -98,6 +106,8 @@ pub(super) const METHODS: &[Method] = &[
             Param::required("hexstring", Kind::Text, "the transaction"),
             MAXFEERATE,
             MAXBURNAMOUNT,
+            LABEL,
+            DEADLINE_HEIGHT,
         ],
         result: "null.",
         plan: |args| {
@@ -135,7 +145,8 @@ fn submitladder(args: &Args) -> Result<Plan, RpcError> {
         deadline_height: args.required("deadline_height")?,
         rung_is_goal: args.optional("rung_is_goal")?.unwrap_or(false),
     };
-    Ok(Plan::submit(args.routed(Call::Ladder(ladder)), move |reply| match reply {
+    let call = noted(args, Memo::default(), Call::Ladder(ladder))?;
+    Ok(Plan::submit(call, move |reply| match reply {
         Reply::Saved(SavedReply::Ladder(Ok(LadderVerdict { rung, verdict }))) => {
             txs.push(children[rung].clone());
             Answer::later(txs.len(), move || Ok(verdict::Package::new(&txs, &verdict)))
@@ -188,7 +199,9 @@ pub(super) fn package(args: &Args, name: &str) -> Result<Vec<Tx>, RpcError> {
 fn submission(args: &Args, txs: Vec<Tx>, by_courier: bool) -> Result<Call, RpcError> {
     let max_feerate = fee_cap(args)?;
     check_burns(args, &txs)?;
-    Ok(args.routed(Call::Submit(Submission { txs, max_feerate, by_courier })))
+    let deadline = args.optional("deadline_height")?.map(Deadline::Height);
+    let call = Call::Submit(Submission { txs, max_feerate, by_courier });
+    noted(args, Memo { deadline, ..Memo::default() }, call)
 }
 
 /// Refuses a call that would lose more than its `maxburnamount` in one output.

@@ -60,6 +60,7 @@ mod tests {
         "testmempoolaccept",
         "getpackagestatus",
         "abandonpackage",
+        "listatrisk",
         "watchoutpoints",
         "unwatchoutpoints",
         "listspends",

@@ -9,6 +9,7 @@ mod machines;
 mod operating;
 mod reads;
 mod returns;
+mod risks;
 mod spends;
 mod ungrouped;
 mod unreached;

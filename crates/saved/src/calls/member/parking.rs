@@ -217,8 +217,15 @@ impl Calls {
             footprint.is_wallets = submitter == Submitter::Wallet && !is_fired;
             let (id, position) = (CallId(0), Position::default());
             // The member that has parked it has let it in already.
-            let call =
-                Waiting { id, request, submitter, position, is_adoption: true, is_free: true };
+            let call = Waiting {
+                id,
+                request,
+                submitter,
+                memo: None,
+                position,
+                is_adoption: true,
+                is_free: true,
+            };
             let ready = self.line.enter(footprint, None, Step::Judge(call));
             self.advance(ready, reconciler, cx);
         }

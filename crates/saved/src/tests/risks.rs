@@ -1,0 +1,166 @@
+//! What is listed as at risk, and who is told.
+
+use std::collections::BTreeSet;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::tests::*;
+use crate::{AtRisk, Deadline, EventKind, Hazard, LadderSubmission, Memo, RiskQuery};
+
+fn relay_at(sat_per_vbyte: i64) -> Rig {
+    Rig { going_price: Some(FeeRate::new(sat_per_vbyte, 1)), ..Rig::new(Limits::default()) }
+}
+
+fn memo(label: &str, deadline_height: Option<u32>) -> Memo {
+    let deadline = deadline_height.map(Deadline::Height);
+    Memo { label: label.parse().ok(), deadline, ..Memo::default() }
+}
+
+impl Rig {
+    fn save_noted(&mut self, request: Request, memo: Memo) {
+        let call = self.call_in(Sequence { memo: memo.shared(), ..Sequence::default() }, request);
+        self.reply(call);
+    }
+
+    fn submit_noted(&mut self, tx: &Tx, memo: Memo) {
+        let submission = Submission { txs: vec![tx.clone()], max_feerate: None, by_courier: true };
+        self.save_noted(Request::Submit(submission), memo);
+    }
+
+    /// All pages.
+    fn at_risk(&mut self) -> Vec<AtRisk> {
+        let (mut listed, mut query) = (Vec::new(), RiskQuery { after: None, limit: 3 });
+        loop {
+            let page = self.with(|saved, cx| saved.at_risk(query, cx)).unwrap();
+            listed.extend(page.records);
+            query.after = page.next;
+            if query.after.is_none() {
+                return listed;
+            }
+        }
+    }
+
+    fn warnings(&self) -> Vec<&'static str> {
+        let is_warning =
+            |kind: &&EventKind| matches!(kind, EventKind::AtRisk(_) | EventKind::MissedDeadline(_));
+        self.events.iter().map(|it| &it.kind).filter(is_warning).map(EventKind::as_str).collect()
+    }
+}
+
+#[test]
+fn the_listing_is_what_a_walk_over_all_records_would_find() {
+    for seed in 0..20 {
+        let (mut rng, mut rig) = (SmallRng::seed_from_u64(seed), relay_at(1));
+        let mut open = Vec::<(Tx, u64, Option<u32>)>::new();
+        for step in 0..80 {
+            let (height, at) = (rig.chain.tip().height, rng.random_range(0..open.len().max(1)));
+            match rng.random_range(0..8) {
+                0..3 => {
+                    let (fee_sat, blocks) = (rng.random_range(200..9_000), rng.random_range(0..6));
+                    let deadline = (blocks > 0).then_some(height + blocks);
+                    let tx = spend(&[coin(step)], fee_sat).build();
+                    rig.submit_noted(&tx, memo("", deadline));
+                    open.push((tx, fee_sat, deadline));
+                }
+                3 => rig.going_price = Some(FeeRate::new(rng.random_range(1..90), 1)),
+                4 => rig.restart(),
+                5 if !open.is_empty() => _ = rig.answer(Request::Abandon(open.remove(at).0.txid())),
+                6 if !open.is_empty() => rig.mine(&[&open.remove(at).0]),
+                _ => rig.mine(&[]),
+            }
+            rig.settle();
+            let (height, price) = (rig.chain.tip().height, rig.going_price.unwrap().fee as u64);
+            let lacking = |tx: &Tx, fee_sat| (price * u64::from(tx.vsize())).checked_sub(fee_sat);
+            let is_late = |deadline: &Option<u32>| deadline.is_some_and(|it| it <= height);
+            let expected =
+                BTreeSet::from_iter(open.iter().filter_map(|(tx, fee_sat, deadline)| {
+                    let shortfall_sat = lacking(tx, *fee_sat).filter(|sat| *sat > 0);
+                    (shortfall_sat.is_some() || is_late(deadline))
+                        .then(|| (deadline.unwrap_or(u32::MAX), tx.txid(), shortfall_sat))
+                }));
+            let listed = Vec::from_iter(rig.at_risk().into_iter().map(|it| {
+                (it.warning.deadline_height.unwrap_or(u32::MAX), it.txids[0], it.shortfall_sat)
+            }));
+            assert!(listed.is_sorted_by_key(|it| it.0) && listed.len() == expected.len(), "{seed}");
+            assert_eq!(BTreeSet::from_iter(listed), expected, "seed {seed}, step {step}");
+            let missed = open.iter().filter(|(.., deadline)| is_late(deadline)).count();
+            assert_eq!(rig.saved.risk_stats(FeeRate::new(1, 1)).missed, missed, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn the_block_at_a_deadline_is_in_time_and_a_reorganization_can_take_a_miss_back() {
+    let (mut rig, [timely, late]) = (relay_at(1), [0, 1].map(|at| spend(&[coin(at)], 500).build()));
+    rig.submit_noted(&timely, memo("timely", Some(2)));
+    rig.submit_noted(&late, memo("late", Some(2)));
+    rig.mine(&[]);
+    rig.mine(&[&timely]);
+    rig.settle();
+    assert_eq!(rig.warnings(), ["missed-deadline"]);
+    let listed = rig.at_risk();
+    assert_eq!((listed.len(), listed[0].warning.hazard), (1, Hazard::Late));
+    assert_eq!(listed[0].txids, [late.txid()]);
+    rig.reorganize(1, &[]);
+    rig.settle();
+    assert!(rig.at_risk().is_empty());
+}
+
+#[test]
+fn a_ladder_is_warned_of_only_once_it_cannot_climb_and_once_for_each_block() {
+    let mut rig = relay_at(1);
+    let children = [1_000, 10_000].map(|fee_sat| spend(&[coin(0)], fee_sat).build()).to_vec();
+    let ladder = LadderSubmission {
+        parents: Vec::new(),
+        children,
+        deadline_height: 99,
+        rung_is_goal: false,
+    };
+    rig.save_noted(Request::Ladder(ladder), memo("ours", None));
+    for (price, count) in [(50, 0), (500, 1), (50, 1), (500, 1)] {
+        rig.going_price = Some(FeeRate::new(price, 1));
+        rig.run_for(Duration::from_secs(5));
+        assert_eq!(rig.warnings().len(), count, "at {price} sat/vB");
+    }
+    assert_eq!(rig.at_risk()[0].ladder.map(|it| (it.shown, it.count)), Some((1, 2)));
+}
+
+#[test]
+fn a_rival_puts_a_package_at_risk_and_a_child_takes_its_parent_out() {
+    let (mut rig, parent) = (relay_at(20), spend(&[coin(0)], 500).build());
+    rig.submit_noted(&parent, Memo::default());
+    assert_eq!(rig.at_risk()[0].warning.hazard, Hazard::UnderPrice);
+    assert!(rig.relay(&[&spend(&[Utxo::of(&parent, 0)], 9_000).build()]));
+    assert!(rig.at_risk().is_empty());
+    assert!(rig.relay(&[&spend(&[coin(0)], 50_000).build()]));
+    rig.settle();
+    let listed = rig.at_risk();
+    assert_eq!(listed[0].warning.hazard, Hazard::Rival);
+    assert!(listed[0].shortfall_sat > Some(49_500));
+    assert!(rig.warnings().is_empty(), "it has no memo");
+}
+
+#[test]
+fn a_repeat_keeps_what_it_does_not_say_anew_and_the_fee_outlasts_the_coins() {
+    for mut rig in [relay_at(1), Rig::leader()] {
+        let tx = spend(&[coin(0)], 700).build();
+        rig.submit_noted(&tx, memo("first", Some(9)));
+        rig.submit_noted(&tx, memo("second", None));
+        rig.mine(&[&tx]);
+        rig.submit_noted(&tx, Memo::default());
+        let status = rig.status(tx.txid()).unwrap();
+        assert_eq!(status.state, PackageState::Confirmed);
+        assert_eq!(status.label, "second".parse().ok());
+        assert_eq!((status.deadline_height, status.fee_sat), (Some(9), Some(700)));
+    }
+}
+
+#[test]
+fn a_group_with_an_older_member_logs_no_memo() {
+    let (mut rig, tx) = (Rig::leader(), spend(&[coin(0)], 700).build());
+    rig.log().has_old_member = true;
+    rig.submit_noted(&tx, memo("ours", Some(9)));
+    let status = rig.status(tx.txid()).unwrap();
+    assert_eq!((status.label, status.deadline_height, status.fee_sat), (None, None, None));
+}
