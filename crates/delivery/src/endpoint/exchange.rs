@@ -44,7 +44,8 @@ const ASKED_BYTES: u64 = 64;
 /// Among many builders, the urgent messages that are passed on singly, a second and at once. One rescue that enters here
 /// makes 78 of them, so a busy source's would fill our network. Any more share the batches' packets.
 const SINGLY: (u64, u64) = (2_000, 1_000);
-/// The least time between the batches of all that is not urgent. It is twice that if a batch goes by many links.
+/// The least time between the batches of all that is not urgent. It is twice that if a batch goes by many links,
+/// and six times while most builders are short of packets.
 const BATCH: (Duration, usize) = (Duration::from_millis(50), 16);
 
 pub(crate) struct Exchange {
@@ -129,8 +130,9 @@ impl Exchange {
             }
             Body::Parcel(id, txs) if self.pay(link, &request, receiving_ops(&txs), cx) => {
                 let (key, childless) = (Key::of(id, &txs), childless(&txs));
-                let is_first =
-                    childless.iter().all(|txid| !judge.watches.is_watched(start_of(txid)));
+                // While all recover, gossip has spread what we hold, and each of a retry's eight copies would seem first.
+                let is_first = (request.is_first_copy() || !self.mesh.is_recovering)
+                    && childless.iter().all(|txid| !judge.watches.is_watched(start_of(txid)));
                 self.answer(
                     link,
                     &request,
@@ -296,7 +298,9 @@ impl Exchange {
         if !self.batch.is_empty() && self.next_batch_at <= now {
             self.batch.sort_by_key(|(link, _)| *link);
             let links = self.batch.chunk_by(|one, other| one.0 == other.0).count();
-            self.next_batch_at = now + BATCH.0 * (1 + u32::from(links > BATCH.1));
+            self.next_batch_at = now
+                + BATCH.0
+                    * if self.mesh.is_recovering { 6 } else { 1 + u32::from(links > BATCH.1) };
             self.batch.drain(..).for_each(|(link, message)| outbox.send(link, message));
         }
     }
@@ -308,7 +312,9 @@ impl Exchange {
         findings: impl IntoIterator<Item = (Key, Finding)>,
     ) {
         let to = Address { link, path: request.path.clone() };
-        self.signer.add((request.asker, Some(to)), findings, request.is_urgent);
+        // While all recover, the answers to retries share the batches' packets.
+        let is_urgent = request.is_urgent && (request.is_first_copy() || !self.mesh.is_recovering);
+        self.signer.add((request.asker, Some(to)), findings, is_urgent);
     }
 
     /// Asks the other wanted builders whether they hold what a request is about.

@@ -65,6 +65,7 @@ impl Node {
                 is_cut_off,
                 lacks_receipts: !is_answered,
             },
+            is_congested: self.beacon.as_ref().is_some_and(|it| it.congestion.is_congested(now)),
             narrow_bytes: self.narrow_bytes(),
             pool: &mut self.pool,
             view: &self.chain,

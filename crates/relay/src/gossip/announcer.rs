@@ -244,6 +244,8 @@ impl Announcer {
         self.list(&mut common.inventory, cx.pool, cx.clock.now);
         let share = self.links.len().div_ceil(ROUND_TICKS).max(LEAST_TURNS);
         self.turns = (self.turns + share).min(SAVED_ROUNDS * self.links.len());
+        // Each turn takes six packets, with its request and its delivery.
+        self.turns = if cx.is_congested && cx.narrow_bytes.is_none() { 1 } else { self.turns };
         let fellows = || common.neighbours.values().filter(|it| it.peer.is_builder).count();
         let is_thinned =
             self.is_builder && !is_hurried && self.turns <= share && fellows() >= FELLOWS_TOLD.0;

@@ -34,6 +34,8 @@ pub struct Context<'a> {
     pub is_connecting: bool,
     /// Whether delivery is failing, or could not take a neighbour's package straight to a builder.
     pub is_unanswered: bool,
+    /// Whether this is a builder whose network has lately been full.
+    pub is_congested: bool,
     /// See [`Congestion::narrow_bytes`](crate::Congestion::narrow_bytes).
     pub narrow_bytes: Option<u64>,
     /// Whether most builders have said that they hold a parcel.

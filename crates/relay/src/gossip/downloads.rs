@@ -193,7 +193,7 @@ impl Downloads {
         let (is_behind, is_slow_tick) =
             (self.is_behind(now), self.ticks.is_multiple_of(SLOW_TICKS));
         // An overload makes receipts and peers late too, and a hurry would feed it.
-        let is_congested = cx.narrow_bytes.is_some() || self.is_congested(common, now);
+        let is_congested = cx.is_congested || self.is_congested(common, now);
         let is_hurried = (cx.is_unanswered || self.is_besieged) && !is_behind && !is_congested;
         self.in_flight.is_hurried = is_hurried;
         let counts = is_slow_tick || !is_behind;

@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::history::{BeatHistory, ReceivedBeat};
 use super::rounds::{Asker, Round, Rounds};
-use super::{PERIOD, WAIT_PER_LISTENER, bit_of};
+use super::{FRESH_FOR, PERIOD, WAIT_PER_LISTENER, bit_of};
 use crate::budget::Budget;
 use crate::{CloseReason, Direction, Outbox, Peer};
 
@@ -361,7 +361,19 @@ impl Listener {
             builder.is_congested() || builder.history.last().is_some_and(|it| it.is_fresh(now))
         };
         let are_few = 2 * lost.count_ones() < self.others.count_ones();
-        let late = if are_few { lost & self.those(is_late) } else { 0 };
+        // Nor are many, while builders say that they are full. Questions through every peer would keep them so.
+        let is_full = |builder: &Builder| {
+            builder
+                .history
+                .last()
+                .is_some_and(|it| it.status.is_congested && now - it.at < 2 * FRESH_FOR)
+        };
+        let late = match lost {
+            0 => 0,
+            _ if 3 * self.those(is_full).count_ones() > self.others.count_ones() => lost,
+            _ if are_few => lost & self.those(is_late),
+            _ => 0,
+        };
         let mut asks = BTreeMap::from_iter(self.peers.keys().map(|link| (*link, lost & !late)));
         if let Some(one) = asks.values_mut().choose(&mut self.rng) {
             *one |= late & self.those(|builder| builder.links.is_empty());
