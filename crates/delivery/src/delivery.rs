@@ -10,6 +10,7 @@ use ferro_relay::peers::Membership;
 use ferro_relay::{CloseReason, Direction, Fellows, Outbox, Peer};
 use ferro_wire::carry::{CarryMessage, Path, Request, Statement};
 use ferro_wire::courier::{BuilderSet, CourierMessage, ParcelId, builder_bit};
+use ferro_wire::heartbeat::Heartbeat;
 use ferro_wire::peers::Features;
 use ferro_wire::{LinkId, Message, Moment, Purpose};
 use rand::Rng;
@@ -236,12 +237,17 @@ impl Delivery {
     }
 
     /// A peer has sent a heartbeat, new or not. Builders keep their couriers' links to each other for passing on.
-    pub fn handle_heartbeat(&mut self, peer: &Peer, now: Moment) {
+    pub fn handle_heartbeat(&mut self, peer: &Peer, heartbeat: &Heartbeat, now: Moment) {
         if self.endpoint.exchange.is_some() {
             let Sender { neighbours, builders, courier, .. } = &mut self.sender;
             let link = (peer.purpose == Purpose::Courier).then_some(peer.link);
-            neighbours.note_heartbeat(builder_bit(&builders.ids, peer.id), link, now);
+            let bit = builder_bit(&builders.ids, peer.id);
+            neighbours.note_heartbeat(bit, link, now);
             courier.keep_warm(now);
+            let is_its_own = builders.ids.get(usize::from(heartbeat.builder)) == Some(&peer.id);
+            if is_its_own && heartbeat.status.is_ready && courier.passing & bit != 0 {
+                self.endpoint.absences.handle_ready(heartbeat.builder, peer.link, now);
+            }
         }
     }
 
@@ -289,7 +295,7 @@ impl Delivery {
         self.pass_on_own(cx);
         self.endpoint.handle_timeout(cx.outbox, cx.now);
         let fellows = self.sender.neighbours.builders(self.sender.courier.passing);
-        self.endpoint.herds.send(fellows.map(|(_, link)| link), cx.outbox, cx.now);
+        self.endpoint.push(fellows.map(|(_, link)| link), cx);
     }
 
     /// When [`send_patient`](Self::send_patient) is next wanted.
@@ -371,9 +377,11 @@ impl Delivery {
     /// Totals since the start.
     pub fn stats(&self) -> DeliveryStats {
         let (passed_on, dropped, signatures) = match (&self.endpoint.exchange, &self.carrier) {
-            (Some(exchange), _) => {
-                (exchange.passed_on, exchange.dropped, exchange.signer.signatures)
-            }
+            (Some(exchange), _) => (
+                exchange.passed_on + self.endpoint.herds.passed_on,
+                exchange.dropped,
+                exchange.signer.signatures,
+            ),
             (None, Some(carrier)) => (carrier.carried, carrier.dropped, 0),
             (None, None) => (0, 0, 0),
         };

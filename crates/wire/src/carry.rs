@@ -39,8 +39,8 @@ pub enum CarryMessage {
     Request(Box<Request>),
     /// On its way back, along what is left of the request's path.
     Reply(Path, Arc<Statement>),
-    /// From one builder to another: packages of a [herd](crate::courier::CourierMessage::Herd) that its pool has taken.
-    /// They get no answer.
+    /// From one builder to another: packages of a [herd](crate::courier::CourierMessage::Herd) that its pool has taken,
+    /// or rescues that the other has missed. They get no answer.
     Herd(Offers),
 }
 

@@ -28,6 +28,8 @@ pub enum Trouble {
     StarvedHerd,
     /// The network is split in two for a minute
     Partition,
+    /// A quarter of it is cut off for a minute with three starved builders, and each side makes a block
+    LevelSides,
 }
 
 impl Trouble {
@@ -39,7 +41,7 @@ impl Trouble {
             Self::Reorg => [CALM_S, CALM_S + 10, CALM_S + 10],
             Self::Cut | Self::Censors => [0, 15, 15],
             Self::Herd | Self::StarvedHerd => [PERIOD_S, 2 * PERIOD_S, 2 * PERIOD_S],
-            Self::Partition => [PERIOD_S, PERIOD_S + 60, PERIOD_S + 70],
+            Self::Partition | Self::LevelSides => [PERIOD_S, PERIOD_S + 60, PERIOD_S + 70],
         }
     }
 
@@ -50,6 +52,11 @@ impl Trouble {
             Self::AllSlow => builders,
             _ => 0,
         }
+    }
+
+    /// Whether nothing crosses between two parts of the network while it lasts.
+    pub(crate) fn is_a_partition(self) -> bool {
+        matches!(self, Self::Partition | Self::LevelSides)
     }
 
     /// What a builder has for each packet that it needs: while it is slowed, and otherwise.

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_relay::intake::{Arrival, Cargo, Origin, Verdict, receiving_ops};
-use ferro_relay::{Budget, CloseReason, Outbox, connected_parts};
+use ferro_relay::{Budget, CloseReason, connected_parts};
 use ferro_wire::carry::CarryMessage;
 use ferro_wire::courier::{MAX_BATCH_TXS, Offers, ParcelId, start_of};
 use ferro_wire::{LinkId, Moment};
@@ -27,18 +28,19 @@ const GATHERING: Duration = Duration::from_millis(20);
 const OURS: u64 = 1 << 63;
 
 pub(crate) struct Herds {
-    /// The messages to pass on, each with its transactions and bytes. All but the last are full.
-    gathered: Vec<(Offers, usize, u64)>,
+    gathered: Offers,
     due_at: Moment,
     budget: Budget,
     /// How many copies the intake has of each part that others have passed on. Its queue bounds them.
     judging: BTreeMap<u64, u32>,
+    pub passed_on: u64,
 }
 
 impl Herds {
     pub(super) fn new(now: Moment) -> Self {
         let budget = Budget::new(PASSED_BYTES.0, PASSED_BYTES.1, now);
-        Self { gathered: Vec::new(), due_at: Moment::NEVER, budget, judging: BTreeMap::new() }
+        let (gathered, judging, passed_on) = Default::default();
+        Self { gathered, due_at: Moment::NEVER, budget, judging, passed_on }
     }
 
     /// Takes what another builder has passed on.
@@ -86,21 +88,11 @@ impl Herds {
         cx: &mut Context<'_>,
     ) {
         let txs = blameless(txs, origin, cx);
-        let bytes = parcel_cost_bytes(txs.iter());
-        if txs.is_empty() || bytes > LARGE_BYTES {
-            return;
+        if !txs.is_empty() && parcel_cost_bytes(txs.iter()) <= LARGE_BYTES {
+            // Its serial is between its source and us.
+            self.gathered.push((ParcelId { serial: 0, ..id }, txs));
+            self.due_at = self.due_at.min(cx.now + GATHERING);
         }
-        let has_room = |(_, count, sum): &(_, usize, u64)| {
-            count + txs.len() <= MAX_BATCH_TXS && sum + bytes <= BATCH_BYTES
-        };
-        if !self.gathered.last().is_some_and(has_room) {
-            self.gathered.push(Default::default());
-        }
-        let (offers, count, sum) = self.gathered.last_mut().expect("it has room");
-        (*count, *sum) = (*count + txs.len(), *sum + bytes);
-        // Its serial is between its source and us.
-        offers.push((ParcelId { serial: 0, ..id }, txs));
-        self.due_at = self.due_at.min(cx.now + GATHERING);
     }
 
     pub(super) fn poll_timeout(&self) -> Moment {
@@ -108,15 +100,29 @@ impl Herds {
     }
 
     /// Sends what is due by these links to the other builders.
-    pub fn send(&mut self, links: impl Iterator<Item = LinkId>, outbox: &mut Outbox, now: Moment) {
-        if now < self.due_at {
-            return;
+    pub(super) fn send_due(&mut self, links: impl Iterator<Item = LinkId>, cx: &mut Context<'_>) {
+        if self.due_at <= cx.now {
+            let gathered = std::mem::take(&mut self.gathered);
+            self.due_at = Moment::NEVER;
+            self.send(gathered, &Vec::from_iter(links), cx);
         }
-        self.due_at = Moment::NEVER;
-        let links = Vec::from_iter(links);
-        for (offers, _, bytes) in self.gathered.drain(..) {
-            if self.budget.try_spend(bytes * links.len() as u64, now) {
-                links.iter().for_each(|to| outbox.send(*to, CarryMessage::Herd(offers.clone())));
+    }
+
+    /// Sends parcels that are not large, as far as the budget allows.
+    pub(super) fn send(&mut self, parcels: Offers, links: &[LinkId], cx: &mut Context<'_>) {
+        let mut parcels = parcels.into_iter().peekable();
+        while parcels.peek().is_some() {
+            let (mut count, mut bytes) = (0, 0);
+            let mut fits = |(_, txs): &(ParcelId, Arc<[Tx]>)| {
+                let more = (count + txs.len(), bytes + parcel_cost_bytes(txs.iter()));
+                let fits = count == 0 || more.0 <= MAX_BATCH_TXS && more.1 <= BATCH_BYTES;
+                (count, bytes) = if fits { more } else { (count, bytes) };
+                fits
+            };
+            let batch = Vec::from_iter(std::iter::from_fn(|| parcels.next_if(&mut fits)));
+            if count <= MAX_BATCH_TXS && self.budget.try_spend(bytes * links.len() as u64, cx.now) {
+                self.passed_on += batch.len() as u64;
+                links.iter().for_each(|to| cx.outbox.send(*to, CarryMessage::Herd(batch.clone())));
             }
         }
     }

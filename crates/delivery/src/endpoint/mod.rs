@@ -2,6 +2,7 @@
 //!
 //! This file serves couriers, whose links prove who has answered. The `exchange` serves carriers, and signs.
 
+mod absences;
 mod excess;
 mod exchange;
 mod herds;
@@ -16,12 +17,13 @@ use std::time::Duration;
 
 use ferro_chain::{BuilderKey, Tx};
 use ferro_pool::{Change, Reason, Refusal};
-use ferro_relay::intake::{Origin, Verdict, receiving_ops};
+use ferro_relay::intake::{Cargo, Origin, Outcome, Verdict, receiving_ops};
 use ferro_relay::{Budget, CloseReason, Generations, Outbox};
-use ferro_wire::carry::{Finding, Request};
-use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Question};
+use ferro_wire::carry::{Body, Finding, Request};
+use ferro_wire::courier::{Answer, Checked, CourierMessage, ParcelId, Priority, Question};
 use ferro_wire::{LinkId, Moment, NodeId};
 
+use self::absences::Absences;
 use self::excess::Excess;
 use self::exchange::Exchange;
 use self::herds::Herds;
@@ -31,6 +33,7 @@ pub(crate) use self::judge::{MAX_TXIDS, ends_with_a_hint};
 use self::replies::Replies;
 use self::watches::{Asker, Notice, Watch};
 use crate::Context;
+use crate::carrier::is_pooled;
 use crate::neighbours::Neighbours;
 
 /// Reading a request and writing its receipt, in the intake's operations.
@@ -51,6 +54,7 @@ pub struct Endpoint {
     /// Only a builder has one, and nobody comes to any other node's endpoint.
     pub(crate) exchange: Option<Box<Exchange>>,
     pub(crate) herds: Herds,
+    pub(crate) absences: Absences,
     /// Each sender's main links. The newest takes the answers to its rescues, but may be given up for an older one.
     main_links: BTreeSet<(NodeId, LinkId)>,
     replies: Replies,
@@ -80,8 +84,20 @@ impl Endpoint {
         let (main_links, replies, offered_at, stats) = Default::default();
         let trust = Budget::new(TRUSTED_OFFERS.0, TRUSTED_OFFERS.1, now);
         let (judge, refused) = (Judge::new(seed), Excess::new(REFUSED_BYTES, now));
-        let herds = Herds::new(now);
-        Self { judge, exchange, herds, main_links, replies, offered_at, trust, refused, stats }
+        let own = exchange.as_ref().map_or(0, |exchange| exchange.mesh.own);
+        let (herds, absences) = (Herds::new(now), Absences::new(own, now));
+        Self {
+            judge,
+            exchange,
+            herds,
+            absences,
+            main_links,
+            replies,
+            offered_at,
+            trust,
+            refused,
+            stats,
+        }
     }
 
     /// Tells a sender that has dialled us where our count of lapses starts.
@@ -140,6 +156,12 @@ impl Endpoint {
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
+        if let Body::Parcel(_, txs) = &request.body
+            && request.is_urgent
+            && is_pooled(txs, cx.pool)
+        {
+            self.absences.note(txs, false, cx);
+        }
         if let Some(exchange) = &mut self.exchange {
             exchange.handle_request((link, request), &mut self.judge, neighbours, cx);
         }
@@ -155,6 +177,11 @@ impl Endpoint {
         if self.herds.handle_verdict(&verdict) {
             return;
         }
+        if let Outcome::Accepted(accepted) = &verdict.outcome
+            && !matches!(verdict.origin, Origin::Carried(_, Cargo::Payment))
+        {
+            self.absences.note(&verdict.txs, accepted.has_added(), cx);
+        }
         let Some(offer) = self.judge.handle_verdict(verdict, cx) else { return };
         if let Watch::Courier(link, id) = offer.watch {
             // A rescue also pays for its own checks and repeats.
@@ -165,6 +192,7 @@ impl Endpoint {
             self.pace_refusals(&offer, cx);
             let has_added = offer.paid_sat.is_some();
             if let Some(txs) = offer.to_pass_on.as_ref().filter(|_| has_added) {
+                self.absences.note_entry(txs);
                 self.herds.gather((id, txs), offer.origin, cx);
             }
             let warning =
@@ -188,7 +216,7 @@ impl Endpoint {
 
     pub(crate) fn poll_timeout(&self) -> Moment {
         match &self.exchange {
-            _ if self.judge.watches.has_work() => Moment::START,
+            _ if self.judge.watches.has_work() || self.absences.has_work() => Moment::START,
             Some(exchange) => (exchange.signer.due_at(true).min(self.replies.poll_timeout()))
                 .min(self.herds.poll_timeout()),
             None => self.replies.poll_timeout(),
@@ -216,6 +244,15 @@ impl Endpoint {
         }
         if let Some(exchange) = &mut self.exchange {
             exchange.signer.sign(true, &self.judge.watches, outbox, now);
+        }
+    }
+
+    /// Sends herds on by these links to the other builders, and gives one that is back what it has missed.
+    pub(crate) fn push(&mut self, fellows: impl Iterator<Item = LinkId>, cx: &mut Context<'_>) {
+        self.herds.send_due(fellows, cx);
+        if let Some((link, missed)) = self.absences.poll(cx) {
+            let unranked = ParcelId { priority: Priority::default(), serial: 0 };
+            self.herds.send(missed.into_iter().map(|txs| (unranked, txs)).collect(), &[link], cx);
         }
     }
 

@@ -115,7 +115,7 @@ impl Node {
 
     fn hear(&mut self, peer: &Peer, heartbeat: &Arc<Heartbeat>, proof: Option<&Proof>) {
         let (status, now) = (heartbeat.status, self.clock.now);
-        self.delivery.handle_heartbeat(peer, now);
+        self.delivery.handle_heartbeat(peer, heartbeat, now);
         let before = self.last_beat_of(heartbeat.builder).filter(|beat| beat.is_fresh(now));
         let before = before.map(|beat| beat.status);
         if !self.is_news(peer.link, heartbeat, proof) {

@@ -1,5 +1,6 @@
 //! Whatever has happened, the builders get each open record that they would take, and receipts are true.
 
+mod absences;
 mod confirmed;
 mod full_relays;
 mod herds;

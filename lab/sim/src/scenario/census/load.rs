@@ -158,7 +158,7 @@ impl Load {
         let (trouble, builders) = (stage.plan.trouble, stage.network.builders);
         let [begins, ends, _] = trouble.seconds().map(|at| stage.start + Duration::from_secs(at));
         // What a partition has held up is timed from the healing.
-        let is_held_up = trouble == Trouble::Partition && at + Duration::from_secs(1) >= begins;
+        let is_held_up = trouble.is_a_partition() && at + Duration::from_secs(1) >= begins;
         self.travelling.push(Timed {
             kind,
             txid,
@@ -191,7 +191,7 @@ impl Timed {
             stage.record_time(labels[1], role, took_s);
         }
         // A builder that lacks the packets cannot take everything, and rescues go first.
-        let lacks_room = trouble.slowed(builders) > 0 || trouble == Trouble::Partition;
+        let lacks_room = trouble.slowed(builders) > 0 || trouble.is_a_partition();
         let role = if self.kind == Kind::Payment && lacks_room { Role::Reported } else { role };
         if let Some(took_s) = took_s(builders)
             && !std::mem::replace(&mut self.is_recorded[0], true)

@@ -68,6 +68,12 @@ impl Script for Census {
                 self.limit(stage, 0);
                 (0..stage.network.nodes).for_each(|host| stage.network.world.set_side(host, 0));
             }
+            if stage.plan.trouble == Trouble::LevelSides {
+                // Each side makes a block, and the larger one wins after the ten seconds.
+                let makers = [(ends - 2 * PERIOD_S, 0), (ends - 2 * PERIOD_S, 1), (last, 1)];
+                let due = makers.into_iter().filter(|(at, _)| *at == self.seconds);
+                due.for_each(|(_, builder)| make_full_block(stage, builder));
+            }
             self.seconds += 1;
             let hosts = (0..stage.network.builders).map(|it| stage.network.world.host(it));
             if hosts.map(|host| host.held_frames()).sum::<usize>() > MOST_HELD {
@@ -121,9 +127,12 @@ impl Census {
             Trouble::StarvedHerd => {
                 let starved = (builders * 6).div_ceil(40);
                 (builders - starved..builders).for_each(|it| world.host_mut(it).slowness = STARVED);
-                let payout = Payout::faucet();
-                stage.call(0, Call::Block(BlockCall::Generate { payout, txs: None, submit: true }));
+                make_full_block(stage, 0);
                 self.load.send_herd(stage);
+            }
+            Trouble::LevelSides => {
+                (0..nodes).step_by(4).for_each(|host| world.set_side(host, 1));
+                (4..builders).step_by(12).for_each(|it| world.host_mut(it).slowness = STARVED);
             }
             Trouble::Partition => (0..nodes).for_each(|host| world.set_side(host, host as u8 % 2)),
         }
@@ -145,6 +154,11 @@ fn make_blocks(stage: &mut Stage, count: u32) {
         let (payout, txs) = (Payout::faucet(), Some(Vec::new()));
         stage.call(0, Call::Block(BlockCall::Generate { payout, txs, submit: true }));
     }
+}
+
+fn make_full_block(stage: &mut Stage, builder: usize) {
+    let payout = Payout::faucet();
+    stage.call(builder, Call::Block(BlockCall::Generate { payout, txs: None, submit: true }));
 }
 
 fn swallow_at_a_quarter(stage: &mut Stage) {
