@@ -62,10 +62,10 @@ fn round<S: Simd, const ROUND: usize>(
     words: &[u32x16<S>; 16],
 ) -> [Line<S>; 2] {
     let [mut left, mut right] = lines;
-    for at in 0..16 {
+    sixteen!(at => {
         left = step(left, words, (0, ROUND, at));
         right = step(right, words, (1, ROUND, at));
-    }
+    });
     [left, right]
 }
 
