@@ -2,8 +2,8 @@
 
 use fearless_simd::prelude::*;
 
-use crate::lanes::sha256::{START, again, of_block};
-use crate::lanes::{LANES, load, store};
+use crate::lanes::sha256::{START, again, compress, padding_words};
+use crate::lanes::{LANES, load, splat, store};
 
 /// Replaces each two of `nodes` by [`sha256d`](crate::hashing::sha256d) of both.
 pub(super) fn sha256d_pairs(nodes: &mut Vec<[u8; 32]>) {
@@ -63,7 +63,7 @@ fn in_vectors<S: Simd>(simd: S, nodes: &mut Vec<[u8; 32]>) {
     for first in (0..pairs).step_by(LANES) {
         let (count, blocks) = (LANES.min(pairs - first), nodes.as_flattened().as_chunks().0);
         let block = load(simd, |lane| &blocks[first + lane.min(count - 1)]);
-        let once = of_block(simd, block);
+        let once = compress(compress(splat(simd, START), block), splat(simd, padding_words(64)));
         nodes[first..first + count].copy_from_slice(&store(again(simd, once))[..count]);
     }
     nodes.truncate(pairs);

@@ -5,19 +5,6 @@
 //!
 //! Whatever has a vector in it must be inlined, or it is compiled without those instructions.
 
-/// A loop of sixteen steps, written out. The compiler would keep it, and then look up what should be constants.
-macro_rules! sixteen {
-    ($at:ident => $step:expr) => {
-        sixteen!($at => $step, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
-    };
-    ($at:ident => $step:expr, $($number:literal)+) => {
-        $({
-            let $at: usize = $number;
-            $step;
-        })+
-    };
-}
-
 mod ripemd160;
 pub(crate) mod sha256;
 
@@ -28,7 +15,7 @@ use crate::hashing;
 
 pub(crate) const LANES: usize = 16;
 /// With fewer messages than this, most of a vector would be wasted.
-const FEWEST_LANES: usize = 4;
+const FEWEST_LANES: usize = 6;
 /// Longer messages are rare, and too unlike each other to share a vector.
 const MOST_BLOCKS: usize = 16;
 

@@ -62,10 +62,10 @@ fn round<S: Simd, const ROUND: usize>(
     words: &[u32x16<S>; 16],
 ) -> [Line<S>; 2] {
     let [mut left, mut right] = lines;
-    sixteen!(at => {
+    for at in 0..16 {
         left = step(left, words, (0, ROUND, at));
         right = step(right, words, (1, ROUND, at));
-    });
+    }
     [left, right]
 }
 

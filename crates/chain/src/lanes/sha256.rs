@@ -26,75 +26,44 @@ const ROUND_CONSTANTS: [u32; 64] = [
     0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
 ];
 
-/// What each round adds for the block of padding after a message of 64 bytes.
-const AFTER_64_BYTES: [u32; 64] = {
-    let (mut words, mut at) = ([0_u32; 64], 16);
-    (words[0], words[15]) = (1 << 31, 512);
-    while at < 64 {
-        let (early, late) = (words[at - 15], words[at - 2]);
-        words[at] = (words[at - 16].wrapping_add(words[at - 7]))
-            .wrapping_add(early.rotate_right(7) ^ early.rotate_right(18) ^ (early >> 3))
-            .wrapping_add(late.rotate_right(17) ^ late.rotate_right(19) ^ (late >> 10));
-        at += 1;
-    }
-    while at > 0 {
-        at -= 1;
-        words[at] = words[at].wrapping_add(ROUND_CONSTANTS[at]);
-    }
-    words
-};
-
-type State<S> = [u32x16<S>; 8];
-
 /// FIPS 180-4, section 6.2.2.
 #[inline(always)]
-pub(crate) fn compress<S: Simd>(before: State<S>, mut words: [u32x16<S>; 16]) -> State<S> {
-    let mut state = before;
-    sixteen!(at => state = round(state, words[at] + ROUND_CONSTANTS[at]));
-    for constants in &ROUND_CONSTANTS.as_chunks::<16>().0[1..] {
-        sixteen!(at => {
-            let (early, late) = (words[(at + 1) % 16], words[(at + 14) % 16]);
-            words[at] = words[at]
-                + words[(at + 9) % 16]
+pub(crate) fn compress<S: Simd>(
+    mut state: [u32x16<S>; 8],
+    mut words: [u32x16<S>; 16],
+) -> [u32x16<S>; 8] {
+    let [mut a, mut b, mut c, mut d, mut e, mut f, mut g, mut h] = state;
+    for (round, constant) in ROUND_CONSTANTS.into_iter().enumerate() {
+        if round >= 16 {
+            let (early, late) = (words[(round + 1) % 16], words[(round + 14) % 16]);
+            words[round % 16] = words[round % 16]
+                + words[(round + 9) % 16]
                 + (rotate(early, 7) ^ rotate(early, 18) ^ (early >> 3))
                 + (rotate(late, 17) ^ rotate(late, 19) ^ (late >> 10));
-            state = round(state, words[at] + constants[at]);
-        });
+        }
+        let first = (h + words[round % 16] + constant)
+            + ((rotate(e, 6) ^ rotate(e, 11) ^ rotate(e, 25)) + (g ^ (e & (f ^ g))));
+        let second = (rotate(a, 2) ^ rotate(a, 13) ^ rotate(a, 22)) + ((a & b) | (c & (a | b)));
+        [a, b, c, d, e, f, g, h] = [first + second, a, b, c, d + first, e, f, g];
     }
-    sum(before, state)
-}
-
-/// The hash of a message that is just this block.
-#[inline(always)]
-pub(crate) fn of_block<S: Simd>(simd: S, block: [u32x16<S>; 16]) -> State<S> {
-    let before = compress(splat(simd, START), block);
-    let mut state = before;
-    for added in AFTER_64_BYTES.as_chunks::<16>().0 {
-        sixteen!(at => state = round(state, u32x16::splat(simd, added[at])));
+    for (sum, word) in state.iter_mut().zip([a, b, c, d, e, f, g, h]) {
+        *sum += word;
     }
-    sum(before, state)
+    state
 }
 
 /// The hash of each lane's hash.
 #[inline(always)]
-pub(crate) fn again<S: Simd>(simd: S, once: State<S>) -> State<S> {
-    let mut block = splat(simd, [0, 0, 0, 0, 0, 0, 0, 0, 1 << 31, 0, 0, 0, 0, 0, 0, 256]);
+pub(crate) fn again<S: Simd>(simd: S, once: [u32x16<S>; 8]) -> [u32x16<S>; 8] {
+    let mut block = splat(simd, padding_words(32));
     block[..8].copy_from_slice(&once);
     compress(splat(simd, START), block)
 }
 
+/// The last block of a message of `len` bytes, without those bytes.
 #[inline(always)]
-fn round<S: Simd>([a, b, c, d, e, f, g, h]: State<S>, added: u32x16<S>) -> State<S> {
-    let first =
-        (h + added) + ((rotate(e, 6) ^ rotate(e, 11) ^ rotate(e, 25)) + (g ^ (e & (f ^ g))));
-    let second = (rotate(a, 2) ^ rotate(a, 13) ^ rotate(a, 22)) + (b ^ ((a ^ b) & (b ^ c)));
-    [first + second, a, b, c, d + first, e, f, g]
-}
-
-#[inline(always)]
-fn sum<S: Simd>(mut state: State<S>, other: State<S>) -> State<S> {
-    for (sum, word) in state.iter_mut().zip(other) {
-        *sum += word;
-    }
-    state
+pub(crate) fn padding_words(len: usize) -> [u32; 16] {
+    let mut words = [0; 16];
+    (words[len % 64 / 4], words[15]) = (1 << 31, 8 * len as u32);
+    words
 }

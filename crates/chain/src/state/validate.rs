@@ -66,12 +66,10 @@ impl Validator<'_> {
             batch(number + 2).iter().for_each(|at| prefetch::ids(&txs[*at]));
             batch(number + 1).iter().for_each(|at| prefetch::all_but_witnesses(&txs[*at]));
             self.prefetch_coins(block, batch(number));
-            let unchecked = batch(number).iter().filter(|at| checked.at(**at) == Checked::Nothing);
-            let signers = self.verifier.signers(&Vec::from_iter(unchecked.map(|at| &txs[*at])));
             for &position in batch(number) {
                 let (tx, spent) = (&txs[position], self.coins_of(block, position)?);
                 fees_sat[position] = self.check_spends(tx, &spent)?;
-                if checked.at(position) == Checked::Nothing && !signers.allows(tx, &spent) {
+                if checked.at(position) == Checked::Nothing {
                     witnesses.check(tx, &spent)?;
                 }
             }
