@@ -80,13 +80,7 @@ pub fn ids(tx: &Tx) {
     span(tx.address(), ID_BYTES);
 }
 
-/// The same for its count of shares alone, which is all that a clone needs.
-#[inline]
-pub fn shares(tx: &Tx) {
-    lines(tx.address(), 1);
-}
-
-/// Asks for the ids and sizes of `tx`, with as many of its bytes as a payment has before its witnesses. It need not know its sizes for that.
+/// The same with as many of its bytes as a payment has before its witnesses. It need not know its sizes for that.
 #[inline]
 pub fn head(tx: &Tx) {
     span(tx.address(), HEAD_BYTES);

@@ -5,12 +5,29 @@
 //! to each stripe of its cells, and a stripe whose count has moved is copied again. The slice that
 //! leaves no stripe behind is the survey's moment.
 
+use ferro_chain::{Checked, Tx, prefetch};
 use ferro_linearize::FeeRate;
 
 use crate::{Entry, Pool};
 
 /// What one slice copies, at first: a few thousand transactions.
 const STRIPES_PER_SLICE: usize = 64;
+
+/// What one slice of a listing takes: about 30,000 transactions, in a millisecond or two.
+const LISTED_STRIPES_PER_SLICE: usize = 512;
+/// A full block of payments, and the cheaper clusters of a full pool.
+const USUAL_LISTING_TXS: usize = 1 << 18;
+
+/// References to the pooled transactions, collected in slices. Unlike a [`Survey`], it is not a
+/// snapshot of one moment.
+#[derive(Default)]
+pub struct Listing {
+    txs: Vec<(Tx, Checked)>,
+    next_stripe: usize,
+    /// How often the pool's tip had changed by the last slice.
+    tip_changes: u64,
+    price: Option<FeeRate>,
+}
 
 /// A copy of something about each pooled transaction, made by [`Pool::survey`].
 pub struct Survey<T> {
@@ -28,6 +45,42 @@ struct Stripe<T> {
 }
 
 impl Pool {
+    /// Does one slice of `listing`. The last slice empties it, and returns every transaction that was
+    /// pooled throughout, with some of those that came or went meanwhile. Each comes with what is
+    /// known of it on the present tip. Those that have no relatives and pay less than `price` are left out.
+    pub fn advance_listing(
+        &self,
+        listing: &mut Listing,
+        price: FeeRate,
+    ) -> Option<Vec<(Tx, Checked)>> {
+        if listing.price != Some(price) {
+            *listing = Listing { price: Some(price), ..Listing::default() };
+        }
+        let stripes = self.graph.stripe_versions().len();
+        let end = stripes.min(listing.next_stripe + LISTED_STRIPES_PER_SLICE);
+        if listing.next_stripe == 0 {
+            listing.txs.reserve((self.len() + self.len() / 64).min(USUAL_LISTING_TXS));
+        }
+        if std::mem::replace(&mut listing.tip_changes, self.tip_changes) != self.tip_changes {
+            listing.txs.iter_mut().for_each(|(_, checked)| *checked = Checked::Witnesses);
+        }
+        let mut slots = Vec::new();
+        for number in listing.next_stripe..end {
+            let may_confirm = |slot: &_| {
+                !self.graph.is_alone(*slot) || self.graph.feerate(*slot).cmp_rate(price).is_ge()
+            };
+            slots.extend(self.graph.stripe(number).filter(may_confirm));
+            prefetch::touch_ids(slots.iter().map(|slot| self.tx_at(*slot)));
+            for slot in slots.drain(..) {
+                let (fee_sat, is_alone) = (self.fee_at(slot), self.graph.is_alone(slot));
+                let checked = Checked::Pooled { fee_sat, is_alone, slot: slot.number() };
+                listing.txs.push((self.tx_at(slot).clone(), checked));
+            }
+        }
+        listing.next_stripe = end;
+        (end == stripes).then(|| std::mem::take(listing).txs)
+    }
+
     /// The feerate of the best chunk for which the next block has no room, or zero.
     pub fn first_left_out(&self) -> FeeRate {
         self.graph.index().first_left_out().map_or(FeeRate::new(0, 1), |chunk| chunk.feerate())
