@@ -149,6 +149,8 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Resting](resting.md) | A calm relay takes one turn for each tick, payments join it, and builders nap. Longer ticks gain nothing. *[The scheduler](scheduler.md) replaced the naps.* |
 | [Cold caches](cold-caches.md) | A relay pays for each turn, so it reads ordinary gossip twice a tick, and sooner only for blocks and rescues. *It now does so [once a tick](resting.md).* |
 | [Below gossip](below-gossip.md) | What a transaction costs a fed relay: AES-GCM and larger writes on links, and a short way into the pool. Staged reads of coins and a block in one walk do not pay. |
+| [Sixteen at a time](sixteen-at-a-time.md) | The ids of a message's transactions, and the keys of a group of payments, are hashed in vectors. |
+| [The pool as a log](pool-as-a-log.md) | A profile of a dense relay by stage, the pieces of the model that paid, and why the rest was not built. |
 | [Signatures in batches](batched-signatures.md) | A library's multi-multiplication gains a third at best in batches of our size, so each signature is still checked alone. |
 | [Payments together](payments-together.md) | Lone payments from several wallets share a trip to the main loop and a sync, and leave in time for the tick. |
 | [Signatures](signatures-off-the-main-loop.md) | Costly ones are checked by a job, between a dry run and the real submission. |

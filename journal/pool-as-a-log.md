@@ -2,6 +2,25 @@
 
 **Problem.** 52 relays must share eight cores. A model that kept its pool as a log took 3.7 µs for each transaction, blocks included, where a relay took 11 to 13. We profiled a relay to take the largest pieces of that model first.
 
+## The profile
+
+    lab/tools/dense-relays --dense 10-11 --rest 12-13 --relays 7 --builders 1 --wallets 1 FERRO
+
+This is a calm minute of a release build of 1ee094e6, at 11 µs. Samples were laid to stages by their inlined frames, so the shares are rough.
+
+| Stage | Share |
+|---|--:|
+| Expanding, hashing and allocating transactions | 15% |
+| Simulated signatures | 10% |
+| Reading coins, with the kernel | 13% |
+| The index of chunks | 7% |
+| The rest of admission: rules, tables and clusters | 15% |
+| The feed, and encoding for followers | 9% |
+| A block: matching 3%, validation 4%, the pool 3%, saving 5% | 15% |
+| Links, copies, the loop and the rest | 16% |
+
+We had expected the block to come first. It is a seventh, in five parts, so hashing came first. In the storm, real signatures add a quarter. In one process, an admission cost 5.2 µs while the pool had room. Once it was full, each cost 7.4 with the evictions and refusals between.
+
 ## The index of chunks
 
 An insertion asked for a whole page of 3 KB, and shifted half of it. Now [keys stay where they are put](../crates/pool/src/graph/page.rs), and a list of 512 bytes gives their order, with 24 bits of each feerate. Pages are found by the same hints. The page is asked for as soon as the fee is known.
@@ -15,3 +34,25 @@ An insertion asked for a whole page of 3 KB, and shifted half of it. Now [keys s
 | And the early prefetch, with five repeated or needless steps left out | 5.07 | 4.85 | 5.08 |
 
 The hints gain about a sixth of the index's cost, where we had expected half. Fees are whole numbers and most payments have one size, so feerates tie exactly, and a tie must read a key. The index takes a sixth more memory, which is 2 MiB.
+
+## What lost
+
+**Listing the pool for a block by walking that index**, down to the builder's price, in place of a scan that takes every transaction with a relative. It is the commit "List the chunks that a block may hold, best first", which the next reverts. Two programs shared a core, with three seeds for the full block.
+
+| Listing and matching, ms | The scan | The walk |
+|---|--:|--:|
+| 165,000 of 377,000 | 52 to 62 | 44 to 54 |
+| 4,000 of 412,000 | 29 | 1.3 |
+| 165,000, with no price | 79 | 87 to 91 |
+
+It saves a fortieth of a full block's cost. But a branch's blocks, and those that a node fetches late, have no price, and those come when time is shortest. It would also download each parent whose child pays less here than at the builder. The benchmark's relay gets no preview, which we found only now, so its figures for matching are those of the last row.
+
+**Inlining libsecp256k1's multiplication**, by the C compiler's limits, with and without BMI2. Three programs on one core took 59.5 to 60.7 µs for a signature, and then 66.7 to 67.4.
+
+## What was not built
+
+**The log, and the block in one walk.** A full block takes about 350 ms. Saving is 145, validation 85, matching 55, and the main loop 65, in slices of at most 9. Hashing and writing would stay. The walks that one walk would save cost 5 to 8 ms each, because each already asks for its memory ahead. The log needs a new store and a new `Tx` at once, and the model lacks eviction, replacement and reorganization. So relays stay at well over twice the model's cost, and their memory has not fallen.
+
+**A quicker reorganization.** Undoing six blocks of 20,646 transactions in all, beside a pool of 411,000, took 0.10 s of CPU, and 5 ms at once on the main loop. So when a builder needs seconds for that, it is waiting for blocks or for a core.
+
+    cargo bench -p ferro-bench --bench blocks -- --blocks 6 --block-vbytes 600000 --undo

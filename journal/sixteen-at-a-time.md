@@ -16,6 +16,8 @@ Both programs shared one core of a crowded machine. They had thin LTO and no com
 | Expanding and decoding, four runs | 1.33 to 1.45 | 1.00 to 1.13 |
 | Checking witnesses, by the profile's shares | 1.25 | 0.65 |
 
+**Writing the rounds out lost.** The compiler keeps them as loops, with more moves and indexing than arithmetic. Written out, and with a table for the padding's rounds, a block's assembly took 31 to 36 ms in place of 40 to 47, and decoding and admission gained 0.04 and 0.07 µs. But the crate's build for its tests had not ended after 15 minutes of CPU. It is the commit "Write out the rounds of the vector hashes", which the next reverts. That also had a block's validation check unknown payments together, which was not timed.
+
 **An earlier trial** of sixteen lanes for ids [had gained 0.1 µs](feed.md), and was dropped. It left out RIPEMD-160, which has no instructions of its own and gains the most. Words are now also brought into their lanes by shuffles, and not one by one.
 
 Real signatures gain nothing by this: a key's hash is a hundredth of their cost.
