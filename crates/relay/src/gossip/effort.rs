@@ -2,7 +2,7 @@
 //!
 //! A relay that has a feed learns of all that is new from that and from the audits, and nearly every pass finds nothing.
 //! One that is short of time causes passes by what it drops. So both *spare* themselves: what they spend on asking and on
-//! answering is bounded, unless it brings somebody a package. Effort is counted in chunks named, of about 6 ns each.
+//! answering is bounded, unless it brings somebody a package. Effort is counted in chunks named, of about 20 ns each on a crowded host.
 
 use std::time::Duration;
 
@@ -12,18 +12,19 @@ use super::neighbour::Neighbour;
 use crate::Budget;
 
 /// Each second, for asking the peers that we chose, and strangers. Free identities thus take nothing from the first.
-const ASKING: [u64; 2] = [100_000, 40_000];
+/// With those for answering, that is 0.003 of a core.
+const ASKING: [u64; 2] = [50_000, 20_000];
 /// The same for answering. Those who chose us are strangers here.
-const ANSWERING: [u64; 2] = [50_000, 120_000];
+const ANSWERING: [u64; 2] = [25_000, 55_000];
 /// What each can save up, and how much of that is kept for what is urgent. That is two passes through a full pool.
 const SAVED: (u64, u64) = (1_500_000, 1_000_000);
 /// A page that has waited this long is urgent, so no peer can keep the others waiting for ever.
 pub(super) const URGENT_AFTER: Duration = Duration::from_secs(8);
 /// What an offer costs the node that lists it, and the one that looks it up.
-pub(super) const LISTING: u64 = 32;
-pub(super) const LOOKING_UP: u64 = 16;
+pub(super) const LISTING: u64 = 16;
+pub(super) const LOOKING_UP: u64 = 8;
 /// What a package earns back. Between pools that differ much, a page has ten needless offers for each.
-const FIND: u64 = 512;
+const FIND: u64 = 256;
 /// A relay goes on sparing itself for this long without an upstream. It has nearly always found another by then.
 const UNFED_FOR: Duration = Duration::from_secs(10);
 

@@ -109,8 +109,8 @@ struct Progress {
     wanted: Option<Magnitude>,
     /// Why, until that has been counted.
     cause: Option<PassCause>,
-    /// No pass has reached the end of its pool yet.
-    is_unread: bool,
+    /// The chunks that have been sketched for it, until a pass has reached the end of its pool.
+    first_sketched: Option<usize>,
     /// Its last answer showed it at our height.
     is_level: bool,
     /// What it owes is the answer to a probe.
@@ -187,7 +187,7 @@ impl PoolSync {
             is_running: false,
             wanted: Some(Magnitude::MAX),
             cause: Some(PassCause::Link),
-            is_unread: true,
+            first_sketched: Some(0),
             is_level: true,
             is_probed: false,
             peeks_next: false,
@@ -321,7 +321,8 @@ impl PoolSync {
             if peer.owed.is_some() || peer.due > now || !is_open || has_queue(link) {
                 continue;
             }
-            let is_urgent = peer.is_unread
+            // A first pass that has no end must not use up what is kept for the next link.
+            let is_urgent = peer.first_sketched.is_some_and(|named| named <= 2 * cx.pool.len())
                 || occupation.upstream == Some(link)
                 || now >= peer.sketched + URGENT_AFTER;
             if peer.needs_probe() {
@@ -387,6 +388,7 @@ impl PoolSync {
         let neighbour = &common.neighbours[&link];
         let (sketch, named) = common.sketcher.sketch((top, most_chunks), neighbour.salt(), cx.pool);
         cx.outbox.send(link, GossipMessage::SyncPool { start, limit, height, sketch });
+        peer.first_sketched = peer.first_sketched.map(|sum| sum + named);
         common.stats.chunks_named += named as u64;
         common.effort.asking.spend(neighbour, named as u64, now);
         self.budget.spend(named as u64, now);
@@ -427,7 +429,7 @@ impl PoolSync {
             (PageStart::Peek, PageEnd::OtherTip) => peer.peeks_next = true,
             (PageStart::Peek, _) | (_, PageEnd::OtherTip) => {}
             (_, PageEnd::Last) => {
-                (peer.is_running, peer.is_unread, peer.next) = (false, false, Magnitude::MAX);
+                (peer.is_running, peer.first_sketched, peer.next) = (false, None, Magnitude::MAX);
             }
             (_, PageEnd::More(next)) => peer.next = next,
         }

@@ -76,9 +76,9 @@ fn endless_passes_take_little_and_do_not_keep_an_honest_peer_waiting() {
     stall(&mut mesh, 25);
     let before = named(&mesh);
     stall(&mut mesh, 10);
-    assert!(named(&mesh) - before < 10 * 150_000, "{}", named(&mesh) - before);
+    assert!(named(&mesh) - before < 10 * 75_000, "{}", named(&mesh) - before);
     mesh.link(1, 2);
-    stall(&mut mesh, 6);
+    stall(&mut mesh, 1);
     assert!(mesh.holds(1, &[&cheapest]));
     assert_eq!(mesh.members[1].gossip.stats().passes[PassCause::Link as usize], 16);
 }
@@ -98,8 +98,8 @@ fn peers_that_have_the_pool_listed_and_fetch_nothing_share_one_allowance() {
         GossipMessage::Page { offers, .. } => offers.len(),
         _ => 0,
     });
-    // Two savings of 1,500,000 and ten seconds of 170,000, at 32 an offer, and a page of debt in each.
-    assert!((100_000..165_000).contains(&listed.sum::<usize>()));
+    // Two savings of 1,500,000 and ten seconds of 80,000, at 16 an offer, and a page of debt in each.
+    assert!((180_000..255_000).contains(&listed.sum::<usize>()));
 }
 
 #[test]
