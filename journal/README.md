@@ -97,6 +97,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [The wire's version](wire-version.md) | It rose once more. From here on a greeting names features, and heartbeats can gain signed fields. |
 | [The feed](feed.md) | A relay follows one peer's batches, and its other peers audit that. |
 | [Sketches](sketches.md) | Pool sync sends digests of what a node holds, so that only the difference is offered. |
+| [Sparing sync](sparing-sync.md) | A relay that has a feed, or no time, spends little on pool sync, and nobody sketches for a peer at another height. |
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. *[Slow gossip](slow-gossip.md) replaced that pace, and [carriers](carriers.md) the pushing.* |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. *[Sketches](sketches.md) replaced the sweeps.* |
 | [Compact transactions](compact-transactions.md) | Bytes are saved in the transactions' encoding, since every link must keep carrying offers. |
@@ -122,6 +123,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 |---|---|
 | [Blocks](block-relay.md) | A block is pulled in pages that its header proves, so any peer can take over at any point. |
 | [Previews](previews.md) | Signed short ids and checked pages travel ahead of a block, and builders are served first. The goals for a crowded host, CPU and memory are missed. |
+| [Blocks at scale](blocks-at-scale.md) | A block is matched against the feed's backlog, a near tip does not give way, and a rival branch takes the short way into the pool. |
 | [Snapshots](snapshots.md) | Builders sign the coins, as layers that grow by a block at a time. That one thing starts a new node, mends a damaged one, and carries a chain across pruned relays. |
 | [Few blocks](few-blocks.md) | A relay may bound the blocks that it keeps in bytes. *[Snapshots](snapshots.md) replaced its starting over.* |
 | [Connecting a block](block-connection.md) | The tip moves first and the disk follows, with no undo data. |

@@ -14,7 +14,7 @@ use super::{Blocks, Context, Misbehaviour};
 /// The pause between telling one peer and the next, for each transaction in the block: a sixth of
 /// the time that its short id takes at 100 Mbit/s. If all were told at once they would all finish
 /// last. This way the first ones finish early, and serve the others. Most peers have heard from another by their turn,
-/// so a longer pause only slows each hop: `journal/short-of-time-for-blocks.md`.
+/// so a longer pause only slows each hop: `journal/blocks-at-scale.md`.
 const STAGGER_PER_TX: Duration = Duration::from_nanos(80);
 /// Builders have faster links, and a rescue may wait for their tips.
 const BUILDERS_HASTE: u32 = 3;
