@@ -73,17 +73,17 @@ impl Contents {
         QUEUED_BYTES + self.iter().map(Tx::allocated_bytes).sum::<usize>() as u64
     }
 
-    /// Whether it is a contract's, and so may have a deadline: it has version 3, or spends by a script.
-    pub(super) fn is_of_a_contract(&self) -> bool {
-        let is_by_script = |Input { witness, .. }| {
-            witness.len() > 2 || witness.iter().nth(1).is_some_and(|key| key.len() != KEY_BYTES)
-        };
-        self.txs.iter().any(|tx| tx.version() == 3 || tx.inputs().any(is_by_script))
-    }
-
     pub(super) fn iter(&self) -> impl Iterator<Item = &Tx> {
         self.joints.iter().chain(&*self.txs)
     }
+}
+
+/// Whether a parcel is a contract's, and so may have a deadline: it has version 3, or spends by a script.
+pub(super) fn is_of_a_contract(txs: &[Tx]) -> bool {
+    let is_by_script = |Input { witness, .. }| {
+        witness.len() > 2 || witness.iter().nth(1).is_some_and(|key| key.len() != KEY_BYTES)
+    };
+    txs.iter().any(|tx| tx.version() == 3 || tx.inputs().any(is_by_script))
 }
 
 /// Asks whether a parcel's transactions are held. If they are too many to name, the childless go first, since whoever

@@ -15,7 +15,7 @@ use ferro_wire::{LinkId, Moment};
 
 use crate::Context;
 use crate::builders::positions;
-use crate::contents::{LARGE_BYTES, parcel_cost_bytes};
+use crate::contents::{LARGE_BYTES, is_of_a_contract, parcel_cost_bytes};
 
 /// A builder that has not said on its own link for this long that it is ready has been *absent*.
 const ABSENT: Duration = Duration::from_secs(8);
@@ -56,10 +56,13 @@ impl Absences {
 
     /// Keeps what our pool has of a rescue that a courier or a carrier has brought.
     pub(super) fn note(&mut self, txs: &[Tx], has_paid: bool, cx: &Context<'_>) {
+        // During a cut, couriers and searches bring ten times as many payments as rescues.
+        if self.fellows.is_empty() || !is_of_a_contract(txs) {
+            return;
+        }
         let txs = Vec::from_iter(txs.iter().filter_map(|tx| cx.pool.twin_of(tx)).cloned());
         let bytes = parcel_cost_bytes(txs.iter());
-        if !self.fellows.is_empty()
-            && !txs.is_empty()
+        if !txs.is_empty()
             && bytes <= LARGE_BYTES
             && !self.names.contains_key(&name_of(&txs))
             && (has_paid || self.unpaid.try_spend(bytes, cx.now))

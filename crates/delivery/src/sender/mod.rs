@@ -33,6 +33,7 @@ use self::steps::Timers;
 use self::tallies::Tallies;
 pub use self::tallies::Tally;
 use crate::builders::Builders;
+use crate::contents::is_of_a_contract;
 use crate::neighbours::Neighbours;
 use crate::parcel::{Majority, Parcel, Parcels, Vouchings};
 use crate::refusals::Prospect;
@@ -225,10 +226,12 @@ impl Sender {
         }
     }
 
-    /// A parcel has confirmed on our chain. A payment is kept only for the builders that carriers have failed to reach.
+    /// A parcel has confirmed on our chain. Unless it may have a deadline, it is kept only for the builders that carriers
+    /// have failed to reach. The block is the cheapest way for a hundred thousand payments to cross a fork.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
         let Some(parcel) = self.parcels.get(&id) else { return };
-        let builders = if parcel.is_package { self.within_reach(true) } else { parcel.direct };
+        let builders =
+            if parcel.is_urgent { self.within_reach(parcel.is_package) } else { parcel.direct };
         self.keep_until_answered(id, builders, now);
     }
 
@@ -307,7 +310,7 @@ impl Sender {
         let new = || Box::new(Parcel { is_package, salt: self.rng.random(), ..Parcel::default() });
         let parcel = self.parcels.entry(id).or_insert_with(new);
         parcel.priority = id.priority.max(contents.priority_in(cx.pool));
-        parcel.is_urgent = is_package || contents.is_of_a_contract();
+        parcel.is_urgent = is_package || is_of_a_contract(&contents.txs);
         parcel.direct |= if is_package { self.courier.reach } else { 0 };
         parcel.contents = contents;
         let expired = parcel.answers.holding

@@ -31,7 +31,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// For so long a few builders are asked about a close of a herd. The rest then wait for the herd's end, but no longer
 /// than this if one of the few has lacked it, and if none has.
 const FEW_ASKED_FOR: Duration = Duration::from_secs(2);
-const ALL_ASKED_BY: [Duration; 2] = [Duration::from_secs(3), Duration::from_millis(5_500)];
+const ALL_ASKED_BY: [Duration; 2] = [Duration::from_secs(3), Duration::from_millis(7_500)];
 /// Carriers cannot take more packages than this in time. Their signed answers would only keep the node from the rest.
 const MOST_GOING_ROUND: usize = 256;
 

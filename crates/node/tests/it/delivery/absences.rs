@@ -10,6 +10,10 @@ use super::*;
 const MANY: usize = 12;
 const CUT_OFF: usize = 3;
 
+fn close(coin: u32, fee_sat: u64) -> Tx {
+    TxBuilder::new([Utxo::genesis(coin)]).version(3).fee_sat(fee_sat).build()
+}
+
 /// The first builders are cut off, and will get no block.
 fn cut() -> Rig {
     let mut settings = network(MANY, 0, 1_000_000, true);
@@ -40,7 +44,7 @@ fn heal(rig: &mut Rig) -> Vec<Tx> {
 #[test]
 fn each_side_gets_the_other_s_rescues_twice_although_a_block_has_some() {
     let mut rig = cut();
-    let txs = Vec::from_iter((0..60).map(|coin| payment(coin, 5_000)));
+    let txs = Vec::from_iter((0..60).map(|coin| close(coin, 5_000)));
     let (theirs, ours) = txs.split_at(20);
     for (one, other) in theirs.iter().zip(ours.chunks(2)) {
         hand(&mut rig, 0..CUT_OFF, &[one]);
@@ -61,13 +65,13 @@ fn each_side_gets_the_other_s_rescues_twice_although_a_block_has_some() {
 }
 
 #[test]
-fn a_rescue_that_has_been_replaced_is_not_given() {
+fn neither_a_payment_nor_a_replaced_rescue_is_given() {
     let mut rig = cut();
-    let [first, bump] = [5_000, 9_000].map(|fee_sat| payment(0, fee_sat));
-    for tx in [&first, &bump] {
+    let [first, bump] = [5_000, 9_000].map(|fee_sat| close(0, fee_sat));
+    for tx in [&first, &bump, &payment(1, 5_000)] {
         hand(&mut rig, CUT_OFF..MANY, &[tx]);
         run_ms(&mut rig, 10_000);
     }
     let given = heal(&mut rig);
-    assert!(given.contains(&bump) && !given.contains(&first));
+    assert!(!given.is_empty() && given.iter().all(|tx| *tx == bump));
 }

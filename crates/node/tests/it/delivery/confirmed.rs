@@ -10,6 +10,11 @@ fn rule_out_the_first_block(rig: &mut Rig, builders: std::ops::Range<usize>) {
     run_ms(rig, 500);
 }
 
+/// Otherwise a builder that returns gets a rescue from its fellows.
+fn leave_it_to_the_source(rig: &mut Rig) {
+    rig.tamper = Some(Box::new(|_, message| !matches!(message, CarryMessage::Herd(_))));
+}
+
 #[test]
 fn a_payment_that_is_sent_again_goes_through_a_carrier() {
     for when_gossip_fails in [false, true] {
@@ -30,6 +35,7 @@ fn carriers_take_a_confirmed_package_to_a_builder_that_cannot_read_its_block() {
     let (mut settings, tx) = (behind_a_carrier(), payment(0, 5_000));
     settings[RELAY].courier.enabled = false;
     let mut rig = settled(Rig::new(settings, 1));
+    leave_it_to_the_source(&mut rig);
     make_block(&mut rig, &[]);
     rule_out_the_first_block(&mut rig, 2..3);
     rig.hosts[2].hears_blocks = false;
@@ -87,4 +93,22 @@ fn the_courier_brings_back_all_the_payments_of_a_block_that_carriers_drop() {
         drop_carried_parcels(rig);
     };
     assert_eq!(lacking_after_a_lost_block(true, hinder), 0);
+}
+
+#[test]
+fn a_contract_s_transaction_from_sendrawtransaction_is_kept_for_a_builder_that_lacks_its_block() {
+    let tx = TxBuilder::new([Utxo::genesis(0)]).version(3).fee_sat(5_000).build();
+    let mut rig = settled(Rig::new(behind_a_carrier(), 1));
+    leave_it_to_the_source(&mut rig);
+    make_block(&mut rig, &[]);
+    rule_out_the_first_block(&mut rig, 2..3);
+    rig.hosts[2].hears_blocks = false;
+    rig.call(2, Call::SetNetworkActive(false));
+    run_ms(&mut rig, 20_000);
+    submit_at(&mut rig, RELAY, &[&tx], false);
+    make_block(&mut rig, &[&tx]);
+    run_ms(&mut rig, 20_000);
+    rig.call(2, Call::SetNetworkActive(true));
+    run_ms(&mut rig, 40_000);
+    assert!(rig.node(2).pool().contains(&tx.txid()));
 }
