@@ -11,11 +11,11 @@ At the end of [the rehearsal of 312](rehearsals-with-faults.md) the host of 52 w
 | [Its file](block-bytes.md), without the outputs | 39 | Deleted three blocks later |
 | The ledger: the outputs, and 16 bytes for each transaction | 15 | Kept |
 | The index | 3.6 | Kept |
-| Its merges, on average over 14 blocks | 6 | |
+| Its merges, on average over 14 blocks | 5 | |
 | Undo data | 0 | |
-| **Written**, with a sync for each MiB | **64** | 1.25 times the block |
+| **Written**, with a sync for each MiB | **63** | 1.25 times the block |
 
-That is computed from the formats. `/proc` showed 47 MB for a block of 130,000. The main loop waits for none of it, and the tip waits only once 192 MiB are unsaved.
+That is computed from the formats. `/proc` showed 47 MB for a block of about 130,000. The main loop waits for none of it, and the tip waits only once 192 MiB are unsaved.
 
 **The host's records point to reads.** Until its page cache was full, a block cost it ten seconds of waiting a tenth of the time, and between blocks it waited for nothing. Then the waits began between blocks too, and grew.
 The host of 44 wrote 85% as much, and mostly waited a tenth of the time where the other waited all of it. No record counts the reads, so this is inferred.
@@ -39,6 +39,9 @@ Each cell is three relays. The times are of those without followers, on a busy m
 | The same, but reclaim none | 343 to 347 | 243 | 391 to 394 | 6,500 | 14.3, 14.3 |
 | The chosen ones, and split huge pages to purge them | 312 to 318 | 59 | 374 to 381 | 44,000 | 16.2, 17.1 |
 | That, and reclaim any number | 347 to 352 | 94 | 409 to 415 | 42,000 | 15.8 to 16.1 |
+
+The built program, beside itself with the old options and four seats each, kept 353 MiB for 408. Its seats without followers took 16.6 and 17.7 µs for 16.0 to 16.3, so **it may cost up to a twentieth more CPU**, which the table does not show.
+mimalloc does split some huge pages: those that were free, and are partly in use again when it purges. On overloaded cores, delays of 2, 12 and 80 s then all took 27.1 to 27.3 µs, in six seats each.
 
 Reclaiming none makes every free an atomic operation, so we kept a few. In an earlier run a short purge alone saved 40 MiB of the 70, and no huge pages at all cost a twentieth to a tenth more CPU.
 A host that is still short can have 30 MiB more from each relay for an eighth more CPU, with `MIMALLOC_ARENA_PURGE_MIN_SIZE=64`.
