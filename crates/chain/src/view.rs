@@ -33,6 +33,9 @@ pub trait ChainView {
         self.coin(outpoint)
     }
 
+    /// Says that the coins of a few dozen transactions are about to be asked for. No answer changes.
+    fn prefetch_coins(&self, _txs: &mut dyn Iterator<Item = &Tx>) {}
+
     /// The height of the block that holds `txid`, even if all its outputs are spent.
     fn confirmed_height(&self, txid: &Txid) -> Option<u32>;
 

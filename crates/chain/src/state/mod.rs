@@ -43,7 +43,7 @@ use crate::block::LAST_CLOCK_TIME;
 use crate::store::{BlockReader, Loss, Source, UndoneBlock};
 use crate::{
     Block, BlockError, BlockPrices, ChainParams, ChainStore, ChainView, Coin, HeaderRecord,
-    SignedHeader, StoreError, Tip, Tx, TxLocation, Verifier,
+    SignedHeader, StoreError, Tip, Tx, TxLocation, Verifier, prefetch,
 };
 
 /// More than the blocks that one commit can add after those that it undoes.
@@ -460,6 +460,12 @@ impl ChainView for Chain {
 
     fn output(&self, outpoint: &OutPoint) -> Option<Coin> {
         self.coins.output(outpoint)
+    }
+
+    fn prefetch_coins(&self, txs: &mut dyn Iterator<Item = &Tx>) {
+        let mut coins = Vec::with_capacity(2 * prefetch::BATCH);
+        coins.extend(txs.flat_map(Tx::outpoints).take(2 * prefetch::BATCH));
+        self.coins.store.prefetch(&coins);
     }
 
     fn confirmed_height(&self, txid: &Txid) -> Option<u32> {

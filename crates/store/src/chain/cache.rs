@@ -11,19 +11,17 @@
 use std::sync::{Mutex, MutexGuard};
 
 use ferro_chain::{Coin, PositionTable, Script, StoredOutput, prefetch};
-use hashbrown::HashTable;
 
 use super::lock;
 use super::run::Entry;
+use super::words::Words;
 
 /// Keeps a validating thread out of the main loop's way, and each table quick to grow.
 const SHARDS: usize = 64;
-/// With the next two, holds the cache to 18 MiB however many coins peers ask about. Together the
+/// With the limit on [`Words`], holds the cache to 18 MiB however many coins peers ask about. Together the
 /// shards have room for about a block of outputs. Later ones are read each time.
 const SHARD_OUTPUTS: usize = 2_560;
 const GROWTH_OUTPUTS: usize = SHARD_OUTPUTS / 4;
-/// A full shard forgets its words: many coins share each, so the busy ones are soon back.
-const SHARD_WORDS: usize = 3_584;
 /// Standard scripts are no longer.
 const MAX_SCRIPT_BYTES: usize = 34;
 
@@ -35,7 +33,7 @@ struct Shard {
     outputs: Vec<Cached>,
     /// Of `outputs`, once there are any.
     positions: Option<PositionTable>,
-    words: HashTable<Entry>,
+    words: Words,
 }
 
 /// Names an output, with its transaction's name in the ledger.
@@ -107,31 +105,35 @@ impl Cache {
         }
     }
 
-    /// Finding an output is two cache misses in a row. Each is started for all `keys` at once.
-    pub fn prefetch(&self, keys: &[u64]) {
-        let shards = || keys.iter().filter_map(|&key| Some((key, self.shard(key)?)));
-        for (key, shard) in shards() {
-            shard.positions.iter().for_each(|table| table.prefetch(key));
+    /// Finding an output is two cache misses in a row. This starts the first.
+    pub fn prefetch_position(&self, key: u64) {
+        let Some(shard) = self.shard(key) else { return };
+        shard.positions.iter().for_each(|table| table.prefetch(key));
+    }
+
+    /// Starts the second, and says whether the output seems to be there. If not, it asks for the room that it will take.
+    pub fn prefetch_output(&self, key: u64) -> bool {
+        let Some(mut shard) = self.shard(key) else { return false };
+        let Shard { outputs, positions, .. } = &mut *shard;
+        let found = positions.as_ref().and_then(|table| table.find(key, |_| true));
+        match found {
+            Some(at) => prefetch::all_of(&outputs[at as usize]),
+            None => outputs.spare_capacity_mut().iter().take(1).for_each(prefetch::all_of),
         }
-        for (key, shard) in shards() {
-            let Shard { outputs, positions, .. } = &*shard;
-            if let Some(at) = positions.as_ref().and_then(|table| table.find(key, |_| true)) {
-                prefetch::all_of(&outputs[at as usize]);
-            }
-        }
+        found.is_some()
+    }
+
+    pub fn prefetch_word(&self, key: u64) {
+        self.shard(key).inspect(|shard| shard.words.prefetch(key));
     }
 
     pub fn word(&self, key: u64) -> Option<u64> {
-        self.shard(key)?.words.find(key, |word| word.key == key).map(|word| word.value)
+        self.shard(key)?.words.get(key)
     }
 
     pub fn set_word(&self, key: u64, value: u64) {
         let Some(mut shard) = self.shard(key) else { return };
-        let words = &mut shard.words;
-        if words.len() == SHARD_WORDS {
-            words.clear();
-        }
-        words.entry(key, |word| word.key == key, |word| word.key).insert(Entry { key, value });
+        shard.words.set(Entry { key, value });
     }
 
     fn shard(&self, key: u64) -> Option<MutexGuard<'_, Shard>> {

@@ -1,5 +1,7 @@
 //! Says from memory that a run lacks a key, which saves reading one of its pages.
 
+use ferro_chain::prefetch;
+
 /// With four bits set for each, about one absent key in thirty gets through.
 const KEYS_PER_WORD: u64 = 8;
 
@@ -15,6 +17,10 @@ impl Filter {
 
     pub fn insert(&mut self, key: u64) {
         self.0[self.word_of(key)] |= bits_of(key);
+    }
+
+    pub fn prefetch(&self, key: u64) {
+        prefetch::start_of(&self.0[self.word_of(key)]);
     }
 
     pub fn may_contain(&self, key: u64) -> bool {

@@ -67,11 +67,28 @@ impl Index {
         Ok(Some((output, flag)))
     }
 
-    /// Asks the processor for what the cache has of `outpoints`.
+    /// Asks the processor for what memory has of `outpoints`. One lookup waits for five misses in a row before it
+    /// reads the disk, and here each is started for all at once.
     pub fn prefetch(&self, outpoints: &[OutPoint]) {
-        let stored = outpoints.iter().filter(|outpoint| outpoint.txid != *GENESIS_TXID);
-        let keys: Vec<u64> = stored.map(|outpoint| self.secret.cache_key(outpoint)).collect();
-        self.cache.prefetch(&keys);
+        let mut unfound = Vec::with_capacity(outpoints.len());
+        for outpoint in outpoints {
+            if outpoint.txid == *GENESIS_TXID {
+                self.cache
+                    .prefetch_word(self.secret.word_key(ledger::genesis_flag(outpoint.vout)).0);
+            } else {
+                let key = self.secret.cache_key(outpoint);
+                self.cache.prefetch_position(key);
+                unfound.push((key, outpoint));
+            }
+        }
+        unfound.retain(|(key, _)| !self.cache.prefetch_output(*key));
+        for (key, OutPoint { txid, vout }) in &mut unfound {
+            *key = self.secret.pointer_key(txid, *vout);
+            self.recent.prefetch_position(*key);
+        }
+        for (key, _) in unfound.into_iter().filter(|(key, _)| !self.recent.prefetch_page(*key)) {
+            self.runs.iter().for_each(|run| run.prefetch(key));
+        }
     }
 
     /// What the active chain has of `txid`, in the record that would hold output `vout`.

@@ -39,6 +39,7 @@ mod salvage;
 mod secret;
 #[cfg(test)]
 mod tests;
+mod words;
 mod writer;
 
 use std::collections::VecDeque;

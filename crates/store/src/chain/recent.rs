@@ -40,13 +40,25 @@ impl Recent {
         Self(commits)
     }
 
+    /// Finding a page is two cache misses in a row. This starts the first.
+    pub fn prefetch_position(&self, key: u64) {
+        self.0.iter().for_each(|commit| commit.table.prefetch(key));
+    }
+
+    /// Starts the second, and says whether there seems to be a page.
+    pub fn prefetch_page(&self, key: u64) -> bool {
+        self.pages_in_place(key).next().map(prefetch::start_of).is_some()
+    }
+
     /// Pages that `key` very likely points to. It may point to others as well.
     pub fn pages(&self, key: u64) -> impl Iterator<Item = Extent> {
-        self.0.iter().for_each(|commit| commit.table.prefetch(key));
-        let page = move |pointers: &Arc<Pointers>| {
-            Some(pointers.pages[pointers.table.find(key, |_| true)? as usize])
-        };
-        self.0.iter().filter_map(page)
+        self.prefetch_position(key);
+        self.pages_in_place(key).copied()
+    }
+
+    fn pages_in_place(&self, key: u64) -> impl Iterator<Item = &Extent> {
+        let commits = self.0.iter();
+        commits.filter_map(move |it| Some(&it.pages[it.table.find(key, |_| true)? as usize]))
     }
 }
 

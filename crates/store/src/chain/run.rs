@@ -97,6 +97,11 @@ impl Run {
         Ok(Self { file, shape, filter: filter.map(OnceLock::from).unwrap_or_default() })
     }
 
+    /// Asks the processor for what the filter has of `key`.
+    pub fn prefetch(&self, key: u64) {
+        self.filter.get().inspect(|filter| filter.prefetch(key));
+    }
+
     /// The first answer that `judge` gives to a value of `key`.
     pub fn find<T>(
         &self,

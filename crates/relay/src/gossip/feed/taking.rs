@@ -55,8 +55,9 @@ impl Gossip {
         for taken in 0..GROUP.0 * GROUP.1 {
             let fresh = &mut self.feed.backlog.fresh;
             if taken % GROUP.0 == 0 {
-                let coming = fresh.packages().take(GROUP.0);
-                cx.pool.expect(coming.flat_map(|txs| txs.iter().take(4)));
+                let coming = || fresh.packages().take(GROUP.0).flat_map(|txs| txs.iter().take(4));
+                cx.pool.expect(coming());
+                cx.view.prefetch_coins(&mut coming());
             }
             let Some(arrival) = fresh.pop(link) else { break };
             bytes += bytes_of(&arrival.package);
