@@ -16,7 +16,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [One loop](one-loop.md) | A builder vouches for all its receipts at once, the courier and carriers share one ledger, and carriers copy only what pays. |
 | [Late payments](late-payments.md) | Builders read each other's payments among the rescues, which made both late. Payments now have their own share, the best go first, and renewals last. |
 | [A herd on a shared host](shared-hosts.md) | Gossip has its own verifiers. Where nodes share a host, each has one, at low priority. Holding gossip back lost. |
-| [52 relays in 32 GB](crowded-memory.md) | The disk was slow because the heaps left no room to cache coins. The allocator gives back 70 MiB, and lookups read nothing ahead. |
+| [52 relays in 32 GB](crowded-memory.md) | The disk was slow because the heaps left no room to cache coins. Lookups read nothing ahead. Giving memory back sooner lost. |
 | [Cold coins](cold-coins.md) | The benchmarks spend confirmed coins, and other threads read them ahead: always for a batch of calls, and for peers while the disk is slow. |
 | [An operator short of CPU](starved-operators.md) | A large herd stays off the carriers, and its questions wait until it is saved. What else its main thread does is flat. |
 | [Herds](herds.md) | When thousands of channels close at once, offers and receipts go in batches, and a builder that keeps up is not asked again. |

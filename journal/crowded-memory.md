@@ -24,27 +24,28 @@ A host has about 600 MB for each of 52 relays. A relay's heap took 430, and by t
 
 ## The heap
 
-A throwaway wrapper around the allocator sampled stacks. With a full pool **237 MiB were in use, and 415 resident**. A reorganization of one full block had raised the first to 308 for a few seconds, and the second for good:
+A throwaway wrapper around the allocator sampled stacks. With a full pool **237 MiB were in use, and 300 resident**. A reorganization of one full block raised the first to 308 for a few seconds, and the second to 415.
+[Freed memory is kept for 80 s](cold-caches.md#the-allocator-and-the-compiler), so we tried mimalloc's options. **None is kept.**
 
-- Freed memory was [kept for 80 s](cold-caches.md#the-allocator-and-the-compiler), and each block began that time anew.
-- A block leaves holes in every page of transactions. The main loop had taken those pages for its own, so the job that read the undone block needed 60 MiB of new ones.
+The variants ran side by side in one network: a copy of `lab/tools/dense-relays --storm --rate 4500` that gives each seat its own environment, with pools of 75 MvB and one block undone.
+Each cell is three relays, and the times are of those without followers, on a busy machine.
 
-The variants ran side by side in one network of 15 relays: a copy of `lab/tools/dense-relays --storm --rate 4500` that gives each seat its own environment, with pools of 75 MvB, three blocks, and one of them undone.
-Each cell is three relays. The times are of those without followers, on a busy machine.
+| Half a minute after the reorganization | Heap, MiB | Of that in huge pages | Page faults in two minutes | µs/tx |
+|---|--:|--:|--:|--:|
+| As it is | 409 to 421 | 368 | 4,300 | 15.3, and 14.7 with a follower |
+| Purge after 2 s, collect ten times as often, reclaim at most 32 pages | 346 to 349 | 237 | 5,700 | 14.4, 14.6 |
+| The same, but reclaim none | 343 to 347 | 243 | 6,500 | 14.3, 14.3 |
+| The second row, and split huge pages to purge them | 312 to 318 | 59 | 44,000 | 16.2, 17.1 |
 
-| mimalloc's options | Heap after the reorganization, MiB | Of that in huge pages | Peak, all pages | Page faults in two minutes | µs/tx |
+The second row looked free, and was in 3a92355c. **But those runs ended before the old settings' next purge**, and we took the 415 for lasting. This one goes on for three blocks more:
+
+| | Heap 30 s after it, MiB | 90 s | 150 s | Given back in three minutes | µs/tx |
 |---|--:|--:|--:|--:|--:|
-| As before | 409 to 421 | 368 | 443 to 459 | 4,300 | 15.3, and 14.7 with a follower |
-| **Purge after 2 s, collect ten times as often, reclaim at most 32 pages** | **346 to 349** | 237 | 395 to 400 | 5,700 | 14.4, 14.6 |
-| The same, but reclaim none | 343 to 347 | 243 | 391 to 394 | 6,500 | 14.3, 14.3 |
-| The chosen ones, and split huge pages to purge them | 312 to 318 | 59 | 374 to 381 | 44,000 | 16.2, 17.1 |
-| That, and reclaim any number | 347 to 352 | 94 | 409 to 415 | 42,000 | 15.8 to 16.1 |
+| **As it is** | 379 to 399 | 349 to 360 | 325 to 339 | 84 | 11.2, 11.2, 11.3 |
+| The second row | 351 to 355 | 352 to 357 | 342 to 359 | 121 | 11.8, 12.0, 12.9 |
 
-The built program, beside itself with the old options and four seats each, kept 353 MiB for 408. Its seats without followers took 16.6 and 17.7 µs for 16.0 to 16.3, so **it may cost up to a twentieth more CPU**, which the table does not show.
-mimalloc does split some huge pages: those that were free, and are partly in use again when it purges. On overloaded cores, delays of 2, 12 and 80 s then all took 27.1 to 27.3 µs, in six seats each.
-
-Reclaiming none makes every free an atomic operation, so we kept a few. In an earlier run a short purge alone saved 40 MiB of the 70, and no huge pages at all cost a twentieth to a tenth more CPU.
-A host that is still short can have 30 MiB more from each relay for an eighth more CPU, with `MIMALLOC_ARENA_PURGE_MIN_SIZE=64`.
+So the short delay saves 35 MiB for a minute, and costs a twentieth of the CPU. mimalloc splits a huge page that was free, and is partly in use again when it purges.
+It costs more on the rehearsals' machines, whose free pages go back to the hypervisor: a fresh GiB took 3.5 s to touch there, and a used one 1.1.
 
 ## The kernel's read-ahead
 
@@ -62,4 +63,4 @@ Lookups now have a descriptor that reads nothing ahead. Blocks keep the other, s
 
 ## What is left
 
-52 relays now need about 610 MB each after 14 minutes, so the oldest tenth of their coins is on the disk. Few of those are spent. A longer run outgrows the cache at 19 MB a block, whatever the heap. No crowded host was run for this page.
+52 relays need about 610 MB each after 14 minutes, with heaps of 350 MiB, and more for a minute after a reorganization. So their oldest coins are on the disk. A longer run outgrows the cache at 19 MB a block, whatever the heap.

@@ -63,7 +63,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     } else if args.salvage {
         salvage(&config)?;
     } else {
-        tune_allocator();
+        keep_freed_memory();
         if ferro_daemon::run(config)? == Exit::Restart {
             return Err(ferro_daemon::restart().into());
         }
@@ -71,23 +71,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Keeps the heap near what is in use, since a host needs the rest to cache the coins. The environment overrides each
-/// option. `journal/crowded-memory.md` has the trials.
-fn tune_allocator() {
-    use mimalloc::sys;
-    let options = [
-        // Free huge pages go back after four times this many milliseconds.
-        ("MIMALLOC_PURGE_DELAY", sys::mi_option_purge_delay, 500),
-        // A thread looks for those after this many refills.
-        ("MIMALLOC_GENERIC_COLLECT", sys::mi_option_generic_collect, 1_000),
-        // The main loop keeps no more half-empty pages of one size to itself. So a job that reads an undone block
-        // fills the holes that its transactions had left.
-        ("MIMALLOC_PAGE_MAX_RECLAIM", sys::mi_option_page_max_reclaim, 32),
-    ];
-    for (variable, option, value) in options {
-        if env::var_os(variable).is_none() {
-            mimalloc::option_set(option, value);
-        }
+/// Each block frees a hundred megabytes that the next minute needs again. By default the allocator
+/// gives them back within seconds, and the kernel must clear them anew.
+fn keep_freed_memory() {
+    /// The allocator waits four times this long.
+    const PURGE_DELAY_MS: std::ffi::c_long = 20_000;
+    if env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     }
 }
 
