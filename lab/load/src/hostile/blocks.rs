@@ -11,7 +11,7 @@ use ferro_measure::{Confirmation, Ledger};
 use tokio::time::{sleep, timeout};
 
 use super::cast::Cast;
-use super::rescues::{DEADLINE_BLOCKS, Outcome};
+use super::rescues::Outcome;
 use crate::Run;
 
 /// For a builder to catch up, make a block, and show it.
@@ -63,12 +63,15 @@ impl Miner {
         self.run.recorder.read(move |ledger| ledger.confirmations(&txids)).await
     }
 
-    /// Makes blocks while they could still save a rescue, and returns how many rescues were not
+    /// Makes up to `blocks_left` blocks while they could still save a rescue, and returns how many rescues were not
     /// confirmed by their deadlines, or were undone and have not confirmed again.
-    pub(super) async fn see_out_deadlines(&mut self, outcomes: &[Outcome]) -> usize {
+    pub(super) async fn see_out_deadlines(
+        &mut self,
+        outcomes: &[Outcome],
+        mut blocks_left: u32,
+    ) -> usize {
         let children: HashSet<Txid> =
             outcomes.iter().flat_map(|outcome| outcome.children.clone()).collect();
-        let mut blocks_left = DEADLINE_BLOCKS;
         loop {
             let (found, height) = (self.confirmations(children.clone()).await, self.height().await);
             let (mut missed, mut open) = (0, 0);

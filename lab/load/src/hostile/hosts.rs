@@ -29,7 +29,7 @@ use super::leaders;
 pub use super::parts::Parts;
 use super::reorganization::{self, Reorganization};
 use super::report::{Gates, Phases, Report, Row};
-use super::rescues::{BEFORE_BLOCK, Wallets, funded_channels};
+use super::rescues::{BEFORE_BLOCK, DEADLINE_BLOCKS, Wallets, funded_channels};
 use super::splits::{self, Splits};
 use super::{ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, is_flood};
 use crate::channel::funding;
@@ -278,9 +278,9 @@ impl Role<'_> {
         sleep_until(timetable.settled).await;
         let herd = herd.await;
         let victim = listing.directory.config(&listing.nodes[0].name)?;
-        let tell = async |bench: &mut Bench<'_>, splits| {
+        let tell = async |bench: &mut Bench<'_>, splits, blocks| {
             let outcomes = bench.wallets.await_all().await.to_vec();
-            let deadlines_missed = bench.miner.see_out_deadlines(&outcomes).await;
+            let deadlines_missed = bench.miner.see_out_deadlines(&outcomes, blocks).await;
             let first_block = timetable.blocks.first().unwrap_or(&timetable.end);
             let early = outcomes.iter().filter(|outcome| outcome.due + BEFORE_BLOCK < *first_block);
             (self.tell)(Finding::Rescues(Box::new(Rescues {
@@ -298,7 +298,8 @@ impl Role<'_> {
             outcomes
         };
         bench.phases.end("settling");
-        for it in tell(&mut bench, Splits::default())
+        // It makes no block now, since the other hosts are comparing their tips.
+        for it in tell(&mut bench, Splits::default(), 0)
             .await
             .iter()
             .filter(|outcome| outcome.time_s > PROMISED_S)
@@ -314,7 +315,7 @@ impl Role<'_> {
         _ = timeout(CATCHING_UP, await_relays(&bench)).await;
         let splits = splits::run(&mut bench, &mut attackers).await?;
         (self.tell)(Finding::Attacks(attackers.take_reports()));
-        tell(&mut bench, splits).await;
+        tell(&mut bench, splits, DEADLINE_BLOCKS).await;
         Ok(())
     }
 

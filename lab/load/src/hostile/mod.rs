@@ -45,7 +45,7 @@ use self::class::Class;
 use self::probe::Probes;
 pub use self::report::Report;
 use self::report::{Gates, Phases, Row};
-use self::rescues::{BEFORE_BLOCK, Wallets};
+use self::rescues::{BEFORE_BLOCK, DEADLINE_BLOCKS, Wallets};
 use super::channel::funding;
 use super::lookout::Lookout;
 use super::stages::NodeStages;
@@ -208,7 +208,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
 
     let splits = splits::run(&mut bench, &mut attackers).await?;
     let outcomes = bench.wallets.await_all().await.to_vec();
-    let deadlines_missed = bench.miner.see_out_deadlines(&outcomes).await;
+    let deadlines_missed = bench.miner.see_out_deadlines(&outcomes, DEADLINE_BLOCKS).await;
     bench.phases.end("deadlines");
     bench.run.recorder.flush().await?;
     let dead_nodes = (0..network.nodes().len()).filter(|node| !network.is_running(*node)).count();
