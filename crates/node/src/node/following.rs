@@ -230,6 +230,7 @@ impl Node {
     }
 
     fn with_blocks(&mut self, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
+        self.blocks.set_short_of_time(self.gossip.is_behind(self.clock.now));
         let mut context = Context {
             chain: &mut self.chain,
             pooled_txs: self.pool.len(),

@@ -115,6 +115,7 @@ impl Blocks {
                     1
                 },
                 is_builder: self.is_builder,
+                is_short_of_time: self.is_short_of_time,
             };
             fetch.ask(&mut self.neighbours, &choice, context);
         }

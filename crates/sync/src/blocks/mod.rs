@@ -71,6 +71,7 @@ pub struct Blocks {
     previews: Previews,
     far: FarReading,
     is_builder: bool,
+    is_short_of_time: bool,
     is_matching: bool,
     hasher: KeyedHasher,
     announced: HeaderId,
@@ -128,6 +129,7 @@ impl Blocks {
             previews: Previews::default(),
             is_builder,
             far: FarReading::default(),
+            is_short_of_time: false,
             is_matching: false,
             hasher: KeyedHasher::new(seed),
             announced: chain.tip_id(),
@@ -142,6 +144,11 @@ impl Blocks {
             wake_at: Moment::NEVER,
             stats: BlockStats::default(),
         }
+    }
+
+    /// Says whether the main loop has lately been late. A relay then asks for less at once, and waits longer for it.
+    pub fn set_short_of_time(&mut self, is_short: bool) {
+        self.is_short_of_time = is_short && !self.is_builder;
     }
 
     /// Takes a gossip link that has been greeted.
@@ -231,7 +238,7 @@ impl Blocks {
         if !context.chain.has_room() {
             self.wait.start_over(now);
         }
-        let patience = neighbour::patience(self.neighbours.values(), now);
+        let patience = neighbour::patience(self.neighbours.values(), self.is_short_of_time, now);
         self.expire_requests(patience, context);
         self.neighbours
             .values_mut()

@@ -280,11 +280,15 @@ impl Neighbour {
 }
 
 /// How long requests are counted on. If several chosen peers have been asked lately, and all are slow, the cause is this node's
-/// own link or CPU, and asking twice would only add to it.
+/// own link or CPU, and asking twice would only add to it. The same goes if it knows that it is short of time.
 pub(super) fn patience<'a>(
     peers: impl Iterator<Item = &'a Neighbour> + Clone,
+    is_short_of_time: bool,
     now: Moment,
 ) -> Duration {
+    if is_short_of_time {
+        return LONGEST_PATIENCE;
+    }
     let chosen = peers.filter(|peer| !peer.is_stranger());
     let answered_in =
         |peer: &Neighbour| Some(peer.last_answer.filter(|(at, _)| now < *at + LATELY)?.1);

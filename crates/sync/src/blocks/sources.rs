@@ -23,6 +23,9 @@ pub(super) const RIVAL_SOURCES: usize = 3;
 /// The window in which a relay asks a builder for a heavy body that other relays are fetching too. Sending each
 /// of them all of a rush of blocks would take the builder's time from rescues.
 const SPARING_WINDOW: usize = 10;
+/// The requests that a relay which is short of time shares among its sources, and the least window that leaves. It
+/// would read eight full windows too slowly, take that for its peers' fault, and fetch all of them again.
+const BUSY_WINDOWS: (usize, usize) = (2 * WINDOW, WINDOW / 4);
 /// Without a preview the ids may be false and the transactions of any size, so the window is halved until this much has come.
 const TRIAL_BYTES: u64 = 128 << 10;
 /// Neighbours are told of a heavy body's new pages after this much more of it has come.
@@ -51,6 +54,7 @@ pub(super) struct Choice<'a> {
     pub(super) least: usize,
     /// Whether this node is one.
     pub(super) is_builder: bool,
+    pub(super) is_short_of_time: bool,
 }
 
 impl Fetch {
@@ -76,9 +80,11 @@ impl Fetch {
     ) {
         let (mut able, mut has_company) = (Vec::new(), false);
         let wants_ids = matches!(self.download, Download::Ids(_));
+        let widest = self.widest_window(neighbours, choice, context);
+        let is_left_to_fellows = self.leave_to_fellows(neighbours, choice, context);
         let preview_at = |link| choice.preview.filter(|known| known.holders.contains(&link));
         for (&link, peer) in neighbours.iter_mut() {
-            if !peer.is_usable(context.now) {
+            if !peer.is_usable(context.now) || is_left_to_fellows && !peer.is_builder {
                 continue;
             }
             let (is_whole, has_ids) = (
@@ -91,7 +97,7 @@ impl Fetch {
                 able.push((link, peer));
             } else if let Some(pages) = self.pages.get(&link).filter(|_| is_sound) {
                 let next = |hash| self.download.next_request(hash, Stock::Pages(pages));
-                peer.fill_window(link, WINDOW, self.block, next, context);
+                peer.fill_window(link, widest, self.block, next, context);
             }
         }
         let spares_builders = has_company && self.download.is_heavy() && !choice.is_builder;
@@ -108,12 +114,56 @@ impl Fetch {
             let window = if spares_builders && peer.is_builder { SPARING_WINDOW } else { window };
             peer.fill_window(
                 link,
-                window,
+                window.min(widest),
                 self.block,
                 |hash| self.download.next_request(hash, stock),
                 context,
             );
         }
+    }
+
+    fn widest_window(
+        &self,
+        neighbours: &BTreeMap<LinkId, Neighbour>,
+        choice: &Choice<'_>,
+        context: &Context<'_>,
+    ) -> usize {
+        if !choice.is_short_of_time || !self.download.is_bulky() {
+            return WINDOW;
+        }
+        let is_source = |(link, peer): &(&LinkId, &Neighbour)| {
+            !peer.is_stranger()
+                && peer.strikes == 0
+                && (peer.has(self.block, context.chain) || self.pages.contains_key(link))
+        };
+        let sources = neighbours.iter().filter(is_source).count();
+        (BUSY_WINDOWS.0 / sources.max(1)).clamp(BUSY_WINDOWS.1, WINDOW)
+    }
+
+    /// Whether this is a builder, and enough others have the block. It then asks no relay, which may be on a crowded
+    /// host, and waits for none. After a cut, a relay's link may well be the first to come back.
+    fn leave_to_fellows(
+        &mut self,
+        neighbours: &mut BTreeMap<LinkId, Neighbour>,
+        choice: &Choice<'_>,
+        context: &Context<'_>,
+    ) -> bool {
+        let is_able = |peer: &&Neighbour| {
+            peer.is_builder
+                && peer.strikes == 0
+                && peer.is_usable(context.now)
+                && peer.has(self.block, context.chain)
+        };
+        if !choice.is_builder || neighbours.values().filter(is_able).count() < RIVAL_SOURCES {
+            return false;
+        }
+        let relays = neighbours.values_mut().filter(|peer| !peer.is_builder);
+        for ask in relays.flat_map(|peer| &mut peer.asked) {
+            if ask.block == Some(self.block) && !std::mem::replace(&mut ask.is_overdue, true) {
+                self.download.release(&ask.request);
+            }
+        }
+        true
     }
 
     /// Tells those that would ask us, and that lack the block, which pages of a heavy body we have.

@@ -1,5 +1,6 @@
 //! The block protocol among honest nodes. `hostile` has the rest.
 
+mod crowded;
 mod hostile;
 mod previews;
 mod rig;

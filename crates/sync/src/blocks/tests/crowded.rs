@@ -1,0 +1,37 @@
+//! Blocks among relays that are short of time.
+
+use std::time::Duration;
+
+use super::rig::{Net, ONE_WAY, payments, seconds};
+use crate::blocks::Blocks;
+
+#[test]
+fn a_relay_that_is_short_of_time_asks_for_little_at_once_and_for_nothing_twice() {
+    let mut net = Net::new(9);
+    net.nodes[0].blocks.set_short_of_time(true);
+    net.mine(&Vec::from_iter(1..9), payments(0..20_000));
+    (1..9).for_each(|peer| net.link(0, peer));
+    net.run_for(ONE_WAY * 3 / 2);
+    // Answers lie unread for three seconds.
+    net.nodes[1..].iter_mut().for_each(|peer| peer.lag = seconds(3));
+    net.run_for(seconds(7));
+    let under_way: usize = net.nodes[0].blocks.neighbours.values().map(|it| it.asked.len()).sum();
+    assert!((1..=96).contains(&under_way), "{under_way}");
+    net.run_for(seconds(10));
+    let stats = net.nodes[0].blocks.stats();
+    assert_eq!((net.height(0), stats.transactions_fetched, stats.timeouts), (1, 20_000, 0));
+}
+
+#[test]
+fn a_builder_does_not_wait_for_a_slow_relay_whose_link_came_back_first() {
+    let mut net = Net::new(5);
+    net.nodes[0].blocks = Blocks::new(&net.nodes[0].chain, true, 0);
+    [0, 2, 3, 4].into_iter().for_each(|node| net.nodes[node].is_builder = true);
+    net.mine(&[1, 2, 3, 4], payments(0..10_000));
+    net.link(0, 1);
+    net.nodes[1].lag = seconds(10);
+    net.run_for(2 * ONE_WAY);
+    (2..5).for_each(|fellow| net.link(0, fellow));
+    net.run_for(Duration::from_millis(500));
+    assert_eq!((net.height(0), net.nodes[0].blocks.stats().timeouts), (1, 0));
+}
