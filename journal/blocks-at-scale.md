@@ -6,7 +6,7 @@ In [the rehearsal of 312 nodes](rehearsals-with-faults.md), a full block of the 
 
 ## Where the time goes
 
-`ferro_block_milliseconds_total` now says what blocks have waited for. These are real relays, built without LTO, one or two hops from their builder. Each column is one run's mean, for blocks of about 100,000 transactions.
+`ferro_block_wait_seconds_total` now says what blocks have waited for. These are real relays, built without LTO, one or two hops from their builder. Each column is one run's mean, for blocks of about 100,000 transactions.
 
 | Seconds for a block | 22 relays on two cores | 22 on one, which is too little |
 |---|--:|--:|

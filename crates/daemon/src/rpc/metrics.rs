@@ -167,8 +167,8 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
         ("held", blocks.transactions_matched),
         ("fetched", blocks.transactions_fetched),
     ]);
-    page.add_by("ferro_block_milliseconds_total", "What peers' blocks have waited for.", "stage",
-        std::iter::zip(["ids", "matching", "rest"], blocks.stage_times.map(|time| time.as_millis() as u64)));
+    page.add_times_by("ferro_block_wait_seconds_total", "What peers' blocks have waited for.", "stage",
+        std::iter::zip(["ids", "matching", "rest"], blocks.stage_times));
     page.add("ferro_block_timeouts_total", "Times that requests for a block left a slow peer.",
         blocks.timeouts as f64);
     page.add_by("ferro_saved_packages", "Saved packages.", "state", saved.by_state());
@@ -398,6 +398,17 @@ impl Page {
         values: impl IntoIterator<Item = (&'static str, u64)>,
     ) {
         let values = values.into_iter().map(|(key, value)| (Some(key), value as f64)).collect();
+        self.families.push(Family { name, help, label: Some(label), values });
+    }
+
+    fn add_times_by(
+        &mut self,
+        name: &'static str,
+        help: &'static str,
+        label: &'static str,
+        times: impl IntoIterator<Item = (&'static str, Duration)>,
+    ) {
+        let values = times.into_iter().map(|(key, time)| (Some(key), time.as_secs_f64())).collect();
         self.families.push(Family { name, help, label: Some(label), values });
     }
 
