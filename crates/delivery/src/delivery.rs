@@ -259,7 +259,8 @@ impl Delivery {
     /// What the heartbeats of a builder's fellows show, of which it has links to `count`.
     pub fn fellows(&self, count: u32, now: Moment) -> Fellows {
         let all = &self.sender.builders;
-        Fellows { count, are_late: all.are_most_busy(now), congested: all.congested.count_ones() }
+        let [congested, strained] = [all.congested, all.strained(now)].map(BuilderSet::count_ones);
+        Fellows { count, are_late: all.are_most_busy(now), congested, strained }
     }
 
     /// Whether a builder's network is so narrow that it leaves all but rescues to its fellows.

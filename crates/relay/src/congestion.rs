@@ -1,4 +1,4 @@
-//! Whether a builder's network is full, and how much gossip may then have under way. `journal/narrow-builders.md` has
+//! Whether a builder's network or processor is full, and how much gossip may then have under way. `journal/narrow-builders.md` has
 //! the reasons.
 //!
 //! A long queue makes the other builders' heartbeats late, and a short one loses packets on its links to them. Only those
@@ -15,6 +15,8 @@ const FEW: u32 = 8;
 const SPAN: Duration = Duration::from_millis(250);
 /// A stall makes all the others late too, but only until each has been heard again.
 const LONGER_THAN_A_STALL: Duration = Duration::from_millis(600);
+/// A builder is short of time once payments have waited for it this long. It has heard by then whether that is so everywhere.
+const LONGER_THAN_A_BURST: Duration = Duration::from_millis(1_500);
 /// It goes on saying that it is congested for this long, in which all its listeners hear that.
 const LASTS: Duration = Duration::from_secs(12);
 /// What gossip may have under way: the least, and at first.
@@ -29,6 +31,19 @@ pub struct Fellows {
     pub are_late: bool,
     /// How many say that they are congested.
     pub congested: u32,
+    /// How many have lately been that, or late, or behind.
+    pub strained: u32,
+}
+
+/// What a builder is short of, as gossip needs to know it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Strain {
+    /// Whether its network has lately been full.
+    pub is_congested: bool,
+    /// Whether it leaves the relays' gossip to its fellows, for lack of room or of time.
+    pub is_shedding: bool,
+    /// See [`Congestion::narrow_bytes`].
+    pub narrow_bytes: Option<u64>,
 }
 
 /// A builder's view of its own network.
@@ -46,6 +61,8 @@ pub struct Congestion {
     lossy_until: Moment,
     window_bytes: u64,
     is_one_of_few: bool,
+    behind_since: Option<Moment>,
+    short_of_time_until: Moment,
 }
 
 impl Congestion {
@@ -67,6 +84,25 @@ impl Congestion {
             self.until = now + LASTS;
             self.lossy_until = if is_lossy { self.until } else { self.lossy_until };
         }
+    }
+
+    /// Takes whether payments wait for the processor. No builder begins to shed while a third are strained, since
+    /// relays need some to follow.
+    pub fn note_backlog(&mut self, is_behind: bool, fellows: Fellows, now: Moment) {
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        let may_begin = fellows.count > FEW && 3 * fellows.strained < fellows.count;
+        if self.behind_since.is_some_and(|since| now - since >= LONGER_THAN_A_BURST)
+            && (may_begin || now < self.short_of_time_until)
+        {
+            self.short_of_time_until = now + LASTS;
+        }
+    }
+
+    /// What follows for gossip.
+    pub fn strain(&self, now: Moment) -> Strain {
+        let narrow_bytes = self.narrow_bytes(now);
+        let is_shedding = now < self.short_of_time_until || narrow_bytes.is_some();
+        Strain { is_congested: self.is_congested(now), is_shedding, narrow_bytes }
     }
 
     /// Whether its network has lately been full.
@@ -114,7 +150,7 @@ mod tests {
 
     use super::*;
 
-    const FELLOWS: Fellows = Fellows { count: 39, are_late: false, congested: 0 };
+    const FELLOWS: Fellows = Fellows { count: 39, are_late: false, congested: 0, strained: 0 };
 
     #[derive(Default)]
     struct Builder {
@@ -167,6 +203,21 @@ mod tests {
         let mut builder = Builder::default();
         let first = builder.run(FELLOWS, &[20, 20], [20, 20]);
         assert!(builder.run(FELLOWS, &[39; 8], [5, 20]) >= first && first.is_some());
+    }
+
+    #[test]
+    fn a_builder_sheds_for_a_lasting_backlog_unless_many_were_strained_before_it() {
+        let sheds_after = |strained: &[u32]| {
+            let (mut congestion, mut now) = (Congestion::default(), Moment::START);
+            for &strained in strained {
+                now += Duration::from_secs(1);
+                congestion.note_backlog(true, Fellows { strained, ..FELLOWS }, now);
+            }
+            assert!(!congestion.strain(now + LASTS).is_shedding && !congestion.is_congested(now));
+            congestion.strain(now).is_shedding
+        };
+        assert!(!sheds_after(&[0, 0]) && !sheds_after(&[13; 20]));
+        assert!(sheds_after(&[&[0; 3][..], &[30; 20]].concat()));
     }
 
     #[test]

@@ -32,7 +32,7 @@ mod waiters;
 
 pub use backoff::Backoff;
 pub use budget::Budget;
-pub use congestion::{Congestion, Fellows};
+pub use congestion::{Congestion, Fellows, Strain};
 pub use fair_queue::FairQueue;
 pub use ferro_chain::Generations;
 pub use link::{CloseReason, Direction, Peer};

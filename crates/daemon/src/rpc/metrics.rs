@@ -279,7 +279,9 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
             received.named());
         page.add_by("ferro_builder_sent_bytes_total", "Bytes of its messages to peers.", "errand", sent.named());
         page.add("ferro_builder_narrow_bytes", "What gossip may have under way while its network is full, or else 0.",
-            node.narrow_bytes().unwrap_or(0) as f64);
+            node.strain().narrow_bytes.unwrap_or(0) as f64);
+        page.add("ferro_builder_shedding", "1 while it leaves the relays' gossip to the other builders.",
+            f64::from(node.strain().is_shedding));
     }
     page.add("ferro_peer_sent_bytes_total", "Bytes written to peer sockets.",
         traffic.sent_bytes as f64);

@@ -15,7 +15,7 @@ use rand::Rng;
 
 use super::Sender;
 use crate::Context;
-use crate::builders::missing;
+use crate::builders::{FEW, missing};
 use crate::parcel::{Answers, Parcel};
 use crate::refusals::Prospect;
 
@@ -214,18 +214,28 @@ impl Sender {
             }
         }
         if !self.noticed.is_empty() && self.timers.rest_ends_at <= now {
-            self.heed_notices(now);
+            self.heed_notices(cx.pool, now);
         }
         self.advance_round(cx.pool, now);
         self.carry_queued(cx);
     }
 
-    fn heed_notices(&mut self, now: Moment) {
+    /// Whether this is one of many builders, and a rival keeps a parcel that it has delivered out of its own pool. Gossip
+    /// shows its fellows that rival. Otherwise whoever calls every builder has each send the loser to all, in every round.
+    fn is_outbid_here(&self, parcel: &Parcel, pool: &Pool) -> bool {
+        let is_one_of_many = self.builders.own != 0 && self.builders.others.count_ones() > FEW;
+        is_one_of_many && !parcel.is_new && parcel.contents.has_rival_in(pool)
+    }
+
+    fn heed_notices(&mut self, pool: &Pool, now: Moment) {
         for _ in 0..LOOKS_PER_TURN {
             let Some((id, builders)) = self.noticed.pop_first() else {
                 self.timers.rest_ends_at = now + REST;
                 return;
             };
+            if self.is_outbid_here(&self.parcels[&id], pool) {
+                continue;
+            }
             self.change_answers(id, |answers| answers.refusals.doubt(builders, Prospect::Good));
             let kept_out = self.mend(id, builders & !self.parcels[&id].answers.holding, now);
             self.ask(id, kept_out, now);
@@ -252,7 +262,8 @@ impl Sender {
             let first_attempt =
                 parcel.attempt.as_ref().filter(|attempt| attempt.retries == 0 || is_strain_wide);
             let awaited = first_attempt.map_or(0, |attempt| attempt.silent);
-            let (builders, answers) = (reachable & !awaited, &parcel.answers);
+            let builders = if self.is_outbid_here(parcel, pool) { 0 } else { reachable & !awaited };
+            let answers = &parcel.answers;
             let [counting, sure] = parcel.answered(self.builders.others, &self.vouchings, now);
             recounted.extend(self.newly_expired(parcel, counting).map(|expired| (id, expired)));
             let sure = sure & builders;

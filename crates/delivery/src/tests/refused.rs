@@ -78,6 +78,26 @@ fn a_large_parcel_that_stays_pinned_is_seldom_sent_again() {
     assert!(network.sender.courier.stats().offers <= 4);
 }
 
+#[test]
+fn one_of_many_builders_sends_its_fellows_nothing_that_a_rival_keeps_out_of_its_own_pool() {
+    let mut network = Network::start(16, &Settings::default(), true);
+    network.sender.builders.own = 1 << 16;
+    let id = network.send(0, &payment(0, 1_000));
+    network.run_ms(1_000);
+    assert_eq!(network.holding(id), 16);
+    let rival = [TxBuilder::new([0, 1].map(Utxo::genesis)).fee_sat(9_000).build()];
+    network.home.pool.submit(&rival, &network.chain, Options::default()).unwrap();
+    (0..16).for_each(|at| network.plant(at, &rival));
+    network.run_ms(20_000);
+    assert_eq!((network.holding(id), network.sender.courier.stats().offers), (0, 16));
+
+    let withdrawal = payment(1, 20_000);
+    network.home.pool.submit(&withdrawal, &network.chain, Options::default()).unwrap();
+    (0..16).for_each(|at| network.plant(at, &withdrawal));
+    network.run_ms(5_000);
+    assert_eq!(network.holding(id), 16);
+}
+
 /// It is valid after one more block.
 fn locked() -> Tx {
     let height = MemoryView::new().tip().height + 1;

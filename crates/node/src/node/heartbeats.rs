@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ferro_relay::heartbeats::{Context, ReceivedBeat, bit_of};
-use ferro_relay::{Direction, Peer};
+use ferro_relay::{Direction, Peer, Strain};
 use ferro_saved::Saved;
 use ferro_sync::blocks::Blocks;
 use ferro_sync::readiness::Readiness;
@@ -23,9 +23,9 @@ impl Node {
         }
     }
 
-    /// See [`Congestion::narrow_bytes`](ferro_relay::Congestion::narrow_bytes).
-    pub fn narrow_bytes(&self) -> Option<u64> {
-        self.beacon.as_ref()?.congestion.narrow_bytes(self.clock.now)
+    /// What a builder is short of.
+    pub fn strain(&self) -> Strain {
+        self.beacon.as_ref().map(|it| it.congestion.strain(self.clock.now)).unwrap_or_default()
     }
 
     pub(super) fn listen_on(&mut self, peer: &Peer) {
@@ -93,9 +93,11 @@ impl Node {
     pub(super) fn handle_heartbeat_timeout(&mut self) {
         if let Some(beacon) = &mut self.beacon {
             let (now, [received, _]) = (self.clock.now, &self.counts.bytes);
-            beacon.review_network(self.delivery.fellows(beacon.fellows(), now), received, now);
+            let fellows = self.delivery.fellows(beacon.fellows(), now);
+            beacon.review_network(fellows, received, now);
             self.delivery.set_narrow(beacon.congestion.narrow_bytes(now).is_some());
             beacon.is_behind = self.intake.is_behind();
+            beacon.congestion.note_backlog(beacon.is_behind, fellows, now);
             for link in beacon.advance(&self.pool, &mut self.outbox, self.clock.now) {
                 self.delivery.vouch(link, &mut self.outbox);
             }

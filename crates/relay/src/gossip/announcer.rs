@@ -34,7 +34,7 @@ const FED_TICKS: usize = 3;
 /// Among so many builders, in heavy traffic, each is told one in so many turns' worth by each other. It has nearly all
 /// of that from delivery, and still hears of the rest from ten of them.
 const FELLOWS_TOLD: (usize, u64) = (24, 4);
-/// A builder whose network is full tells each link one turn's worth in so many.
+/// A builder that is shedding tells each link one turn's worth in so many.
 const NARROW_TOLD: u64 = 16;
 /// It tells relays that its floor is this, which nothing pays.
 const MUTING_SAT_PER_KVB: u64 = 1 << 48;
@@ -245,7 +245,7 @@ impl Announcer {
         let share = self.links.len().div_ceil(ROUND_TICKS).max(LEAST_TURNS);
         self.turns = (self.turns + share).min(SAVED_ROUNDS * self.links.len());
         // Each turn takes six packets, with its request and its delivery.
-        self.turns = if cx.is_congested && cx.narrow_bytes.is_none() { 1 } else { self.turns };
+        self.turns = if cx.strain.is_congested && !cx.strain.is_shedding { 1 } else { self.turns };
         let fellows = || common.neighbours.values().filter(|it| it.peer.is_builder).count();
         let is_thinned =
             self.is_builder && !is_hurried && self.turns <= share && fellows() >= FELLOWS_TOLD.0;
@@ -255,10 +255,10 @@ impl Announcer {
                 if !self.is_besieged && common.neighbours[id].is_fed() {
                     continue;
                 }
-                let one_in = match cx.narrow_bytes {
-                    Some(_) => NARROW_TOLD,
-                    None if is_thinned && common.neighbours[id].peer.is_builder => FELLOWS_TOLD.1,
-                    None => 1,
+                let one_in = match cx.strain.is_shedding {
+                    true => NARROW_TOLD,
+                    false if is_thinned && common.neighbours[id].peer.is_builder => FELLOWS_TOLD.1,
+                    false => 1,
                 };
                 if one_in > 1 && self.turns > 0 {
                     link.passes = (link.passes + 1) % one_in;
@@ -294,8 +294,8 @@ impl Announcer {
         let price = is_crowded.then(|| cx.pool.price_when_full()).flatten();
         let sat_per_kvb = sat_per_kvb(price.unwrap_or(cx.pool.floor()));
         for (link, Link { told_floor_sat_per_kvb: told, .. }) in &mut self.links {
-            // Relays would only name once more what a narrow builder's fellows do.
-            let is_muted = cx.narrow_bytes.is_some()
+            // Relays would only name once more what a shedding builder's fellows do.
+            let is_muted = cx.strain.is_shedding
                 && common.neighbours.get(link).is_some_and(|it| !it.peer.is_builder);
             let sat_per_kvb = if is_muted { MUTING_SAT_PER_KVB } else { sat_per_kvb };
             // A full pool's floor creeps up with every eviction, which is not worth a message each.

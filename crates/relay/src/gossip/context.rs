@@ -12,9 +12,9 @@ use super::inventory::Inventory;
 use super::neighbour::Neighbour;
 use super::sketching::Sketcher;
 use super::stats::GossipStats;
-use crate::Outbox;
 use crate::forks::Forks;
 use crate::intake::Intake;
+use crate::{Outbox, Strain};
 
 /// The rest of the node, as gossip sees it for the length of one call.
 pub struct Context<'a> {
@@ -34,10 +34,8 @@ pub struct Context<'a> {
     pub is_connecting: bool,
     /// Whether delivery is failing, or could not take a neighbour's package straight to a builder.
     pub is_unanswered: bool,
-    /// Whether this is a builder whose network has lately been full.
-    pub is_congested: bool,
-    /// See [`Congestion::narrow_bytes`](crate::Congestion::narrow_bytes).
-    pub narrow_bytes: Option<u64>,
+    /// What this node is short of, if it is a builder.
+    pub strain: Strain,
     /// Whether most builders have said that they hold a parcel.
     pub is_delivered: &'a dyn Fn(ParcelId) -> bool,
     /// What the feed needs.

@@ -193,7 +193,8 @@ impl Downloads {
         let (is_behind, is_slow_tick) =
             (self.is_behind(now), self.ticks.is_multiple_of(SLOW_TICKS));
         // An overload makes receipts and peers late too, and a hurry would feed it.
-        let is_congested = cx.is_congested || self.is_congested(common, now);
+        let is_congested =
+            cx.strain.is_congested || cx.strain.is_shedding || self.is_congested(common, now);
         let is_hurried = (cx.is_unanswered || self.is_besieged) && !is_behind && !is_congested;
         self.in_flight.is_hurried = is_hurried;
         let counts = is_slow_tick || !is_behind;
@@ -204,10 +205,11 @@ impl Downloads {
         );
         // A node that is short of time connects a block first. Its links are still read, for the carriers.
         self.is_yielding = cx.is_connecting && is_behind && !cx.is_unanswered;
-        let share_bytes = cx.narrow_bytes.unwrap_or(u64::MAX) / self.suppliers.len().max(1) as u64;
+        let share_bytes =
+            cx.strain.narrow_bytes.unwrap_or(u64::MAX) / self.suppliers.len().max(1) as u64;
         let widest_bytes = self.slice_bytes().min(share_bytes);
         // Of what makes the next block, the cheapest would otherwise wait for as long as a network stays narrow.
-        let level_from = cx.narrow_bytes.map(|_| least_in_next_block(cx.pool));
+        let level_from = cx.strain.narrow_bytes.map(|_| least_in_next_block(cx.pool));
         common.stats.hurried_ticks += u64::from(is_hurried);
         let mut links = Vec::from_iter(self.suppliers.keys().copied());
         links.retain(|&link| {

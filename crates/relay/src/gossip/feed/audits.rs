@@ -60,7 +60,7 @@ impl Gossip {
             let count = feed.audits.log.partition_point(|named| now - named.at >= RIPE);
             ripe.extend(feed.audits.log.drain(..count).filter(is_pooled));
             // They would overflow a narrow network's queue, and the neighbours have other auditors.
-            ripe.retain(|_| cx.narrow_bytes.is_none());
+            ripe.retain(|_| !cx.strain.is_shedding);
         }
         for (link, member) in &mut feed.members {
             let Some(neighbour) = self.common.neighbours.get_mut(link) else { continue };

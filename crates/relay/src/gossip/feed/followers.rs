@@ -17,7 +17,7 @@ const SLOTS: [usize; 2] = [6, 4];
 const BATCH_BYTES: u64 = 60 << 10;
 /// Wallets that give a node more packages than this, each second and at once, are sending a herd.
 const OWN_PACKAGES: (u64, u64) = (300, 1_000);
-/// It then takes no followers for this long. Nor does a builder whose network has been full.
+/// It then takes no followers for this long. Nor does a builder that has been shedding.
 const HERD_LASTS: Duration = Duration::from_secs(30);
 
 pub(super) struct Followers {
@@ -83,7 +83,7 @@ impl Followers {
     }
 
     pub(super) fn dismiss_if_busy(&mut self, cx: &mut Context<'_>) {
-        if cx.narrow_bytes.is_some() {
+        if cx.strain.is_shedding {
             self.busy_until = cx.clock.now + HERD_LASTS;
         }
         if self.is_busy(cx.clock.now) {
