@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-729 of 750 are fixed, and 13 are physical limits.
+730 of 751 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -446,6 +446,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [burst-behind-many-waiting-records-is-not-sent](burst-behind-many-waiting-records-is-not-sent.md) | 2 | broken promise | fixed |
 | [carrier-drops-children-of-a-confirmed-member](carrier-drops-children-of-a-confirmed-member.md) | 2 | broken promise | fixed |
 | [childs-record-offers-a-beaten-payment](childs-record-offers-a-beaten-payment.md) | 2 | broken promise | fixed |
+| [confirmed-rescue-from-sendrawtransaction-is-forgotten](confirmed-rescue-from-sendrawtransaction-is-forgotten.md) | 2 | broken promise | fixed |
 | [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | fixed |
 | [cut-off-builder-raises-no-alert](cut-off-builder-raises-no-alert.md) | 2 | broken promise | fixed |
 | [damage-freezes-every-ladder](damage-freezes-every-ladder.md) | 2 | broken promise | fixed |
