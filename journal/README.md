@@ -18,6 +18,8 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [A herd on a shared host](shared-hosts.md) | Gossip has its own verifiers. Where nodes share a host, each has one, at low priority. Holding gossip back lost. |
 | [52 relays in 32 GB](crowded-memory.md) | The disk was slow because the heaps left no room to cache coins. Lookups read nothing ahead. Giving memory back sooner lost. |
 | [Cold coins](cold-coins.md) | The benchmarks spend confirmed coins, and other threads read them ahead: always for a batch of calls, and for peers while the disk is slow. |
+| [Builders pass a herd on](herds-passed-on.md) | Gossip brought a herd last. Each stripe now enters by two builders, who push it to the rest as rescues. |
+| [A builder that returns](returning-builders.md) | After a cut, its fellows push the rescues that it has missed. Payments are left to the block and to pool sync. |
 | [An operator short of CPU](starved-operators.md) | A large herd stays off the carriers, and its questions wait until it is saved. What else its main thread does is flat. |
 | [Herds](herds.md) | When thousands of channels close at once, offers and receipts go in batches, and a builder that keeps up is not asked again. |
 | [Courier](courier.md) | A wallet's package also goes straight to the builders, whose receipts drive its ladder. *[One loop](one-loop.md) now keeps its receipts true.* |

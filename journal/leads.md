@@ -42,11 +42,10 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 [Its page](rehearsals-with-faults.md) has the evidence, and the cures to try.
 
-- Over half of a herd's timed closes missed 95% of the builders. Three builders were starved, and the courier's window for repeats cannot pass 8,000 closes in ten seconds.
+- [Builders now pass a herd on](herds-passed-on.md), but its operator on a full host is still too slow, and a starved builder's other rescues wait meanwhile.
 - Over a tenth of those closes were not acknowledged in 15 s, on full hosts.
 - The herd's last check wants all builders and not 95%, and no record says which builder lacked a close.
-- After a cut with level sides, 48 payments were late that the larger side had confirmed, and their sources forgotten.
-- So were 26 other packages, mostly of the stand-ins' relays. That is not traced.
+- After a cut, [rescues are pushed](returning-builders.md), but ordinary payments are still late at a slow builder. The other 26 late ones were not traced singly.
 - Builders that had been cut off took 3 to 14 s to switch to the winning side.
 - Fed relays hear four to ten offers for each transaction, and in the calm get nearly each twice.
 - Pool sync took over a tenth of a host late in the storm. No metric says what began its passes.

@@ -1,5 +1,7 @@
 # A herd's operator that is short of CPU
 
+*[Builders now pass a herd on](herds-passed-on.md), which replaces rules 2 and 4.*
+
 ## The problem
 
 We expected a herd's time to go into [judging and saving](shared-hosts.md) each close. With 12 builders on five busy cores, a profile of the operator showed otherwise:

@@ -26,3 +26,17 @@ fn no_rescue_is_late_and_the_queues_drain_although_all_builders_are_slow() {
     assert!(summary.contested["rescues by courier"].max_s > 2.0, "no queue was full");
     assert!(summary.late == 0 && summary.eligible > 500, "{summary}");
 }
+
+const SMALL: &str = "--nodes 24 --builders 12 --tx-per-s 20 --exits-per-s 1";
+
+#[test]
+fn a_herd_that_comes_with_a_block_reaches_starved_builders_in_time() {
+    let summary = assert_passes(&format!("census --trouble starved-herd {SMALL}"));
+    assert_eq!(summary.contested["the herd"].count, 300);
+}
+
+#[test]
+fn nothing_is_late_after_a_cut_whose_sides_are_level() {
+    let summary = assert_passes(&format!("census --trouble level-sides {SMALL}"));
+    assert!(summary.eligible > 1_000 && summary.contested["payments"].max_s < 10.0, "{summary}");
+}
