@@ -35,6 +35,21 @@ An insertion asked for a whole page of 3 KB, and shifted half of it. Now [keys s
 
 The hints gain about a sixth of the index's cost, where we had expected half. Fees are whole numbers and most payments have one size, so feerates tie exactly, and a tie must read a key. The index takes a sixth more memory, which is 2 MiB.
 
+## On real nodes
+
+    lab/tools/dense-relays --dense 10-11 --rest 12-13 --relays 5 --builders 1 --wallets 1 --seed 3 BEFORE AFTER      # and 4
+
+One program is 1ee094e6, and the other adds only the hashing and the above. Neither had LTO or a compiler profile. The machine had four times more work than cores, and the traffic fell short of 3,000 a second.
+
+| A relay: before; after | tx/s | µs for each | Peak MiB |
+|---|--:|--:|--:|
+| Seed 3 | 2,380; 2,419 | 18.9; 16.8 | 195; 211 |
+| Seed 4 | 1,827; 1,867 | 18.2; 16.9 | 157; 159 |
+
+So a relay gains 7 to 11%. The first run's 16 MiB were not traced. The second did not repeat them, nor did the benchmark of blocks, at 307 MiB before and 306 after.
+
+The pool's model passes. In two histories of that benchmark, of three and four minutes, with evictions and a reorganization, both programs admitted, confirmed and kept the same numbers, and made blocks of the same length.
+
 ## What lost
 
 **Listing the pool for a block by walking that index**, down to the builder's price, in place of a scan that takes every transaction with a relative. It is the commit "List the chunks that a block may hold, best first", which the next reverts. Two programs shared a core, with three seeds for the full block.
