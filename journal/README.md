@@ -172,6 +172,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [TLS](tls.md) | One port with `rustls`, certificates that follow their files, and no clear text off loopback unasked. |
 | [`ferro status`](status.md) | The server gathers the figures in one method, and the disk's days come from the latest blocks. |
 | [What is at risk](at-risk.md) | Reconciliations keep an index by bid and by deadline, through which the price and the tip move. |
+| [Slots](slots.md) | A higher sequence ends the lower in one entry, and only a confirmed leader fires a record that has one. |
 | [Dashboard](dashboard.md) | It has routes of its own that do bounded work in a turn, instead of using the RPC. |
 | [The Electrum server](electrum.md) | One moment of chain and pool or an error, turns by address, and subscribers told from memory. |
 | [Running an Electrum server](electrum-operating.md) | The operator's wallets have a listener with its own limits and role, and health is asked of the node. |

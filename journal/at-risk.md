@@ -17,6 +17,8 @@ Forty cheats were confirmed in a spike of fees, and twenty justices were stuck. 
 
 A relative can change what a package pays, and wake nothing. So a listing and a warning look at each record again first, and 512 others are looked at each second.
 
+Among 910,000 records, of which 637,000 were at risk, a page of 100 took 1.0 ms over HTTP, and at most 5.5 ms in 50 tries.
+
 ## Armed records
 
 The node cannot know what a justice pays: its parent is the revoked state, which it has never seen. So the wallet may say, by `fee_sat`. Without that, a ladder's top rung pays at least the difference between its outputs and the first rung's. Each row then has four bytes in memory. A tree would take four times that, and slow the start of a tower.

@@ -136,7 +136,7 @@ pub use lead::Lead;
 pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
-pub use memo::{BadLabel, Deadline, Label, Memo};
+pub use memo::{BadClaim, BadLabel, Claim, Deadline, Label, Memo};
 use misfirings::Misfirings;
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};

@@ -51,6 +51,11 @@ pub trait Log {
     /// Whether no member has records of its own that the log has yet to adopt.
     fn is_complete(&self) -> bool;
 
+    /// Whether a member that a resumed group has left out may have commits which the log lacks.
+    fn has_left_out(&self) -> bool {
+        false
+    }
+
     /// Appends an entry, and returns its index. `None` if nothing was logged.
     fn propose(&mut self, entry: Vec<u8>) -> Option<u64>;
 

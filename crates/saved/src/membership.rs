@@ -92,6 +92,7 @@ impl Saved {
     /// This token has come back from [`Log::confirm`](super::Log::confirm), and so have all before it.
     pub fn handle_confirmed(&mut self, token: u64) {
         self.calls.handle_confirmed(token);
+        self.watcher.handle_confirmed(token);
     }
 
     /// Some member's link, how far it has got, or this one's restraint has changed.

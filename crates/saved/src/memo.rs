@@ -1,9 +1,11 @@
-//! What a wallet says of a record beside its transactions. None of it changes what is sent, or when.
+//! What a wallet says of a record beside its transactions. Only a slot changes what is sent.
 
 use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use ferro_chain::hashing::sha256;
+use ferro_chain::{OutPoint, Txid};
 use ferro_linearize::FeeRate;
 use ferro_wire::{Reader, WireError, Writer};
 
@@ -19,6 +21,37 @@ pub struct Memo {
     pub deadline: Option<Deadline>,
     /// What an armed package pays, or an armed ladder's top rung. Without its parent, the node may be unable to tell.
     pub fee_sat: Option<u64>,
+    /// The slot of an arming.
+    pub claim: Option<Claim>,
+}
+
+/// A place in a series of armings, of which only the latest may fire.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Claim {
+    /// The wallet's name for the series.
+    pub slot: Label,
+    /// A higher one ends the lower.
+    pub sequence: u64,
+}
+
+/// Why an arming was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadClaim {
+    /// The highest that the slot has had.
+    #[error("this slot has had sequence {0}, so a lower one is an old state")]
+    Lower(u64),
+    /// The record with this txid has fired, or is about to.
+    #[error(
+        "the time of this slot's record {0} has come, and it may be public: do not revoke that state. \
+         To arm another all the same, first call `abandonpackage` on it"
+    )]
+    Fired(Txid),
+    /// The record with this txid spends that coin, and nothing says which of the two is to fire.
+    #[error(
+        "the armed record {0} also spends {1} once its timelock ends, and either could confirm. Arm both \
+         with one `slot`, and the newer with a higher `sequence`, or call `abandonpackage` on the older"
+    )]
+    Contested(Txid, OutPoint),
 }
 
 /// When a package must have confirmed.
@@ -46,6 +79,7 @@ mod tag {
     pub const BLOCKS: u8 = 3;
     pub const FEE: u8 = 4;
     pub const BEST: u8 = 5;
+    pub const CLAIM: u8 = 6;
 }
 
 impl Memo {
@@ -60,6 +94,7 @@ impl Memo {
             label: self.label.or_else(|| earlier.label.clone()),
             deadline: self.deadline.or(earlier.deadline),
             fee_sat: self.fee_sat.or(earlier.fee_sat),
+            claim: self.claim.or_else(|| earlier.claim.clone()),
         }
     }
 
@@ -87,6 +122,9 @@ impl Memo {
         if let Some(FeeRate { fee, size }) = best {
             bytes.u8(tag::BEST).varint(fee.cast_unsigned()).u32(size);
         }
+        if let Some(Claim { slot, sequence }) = &self.claim {
+            slot.write(bytes.u8(tag::CLAIM)).u64(*sequence);
+        }
         bytes.u8(0)
     }
 
@@ -98,6 +136,9 @@ impl Memo {
                 tag::HEIGHT => memo.deadline = Some(Deadline::Height(reader.u32()?)),
                 tag::BLOCKS => memo.deadline = Some(Deadline::Blocks(reader.u32()?)),
                 tag::FEE => memo.fee_sat = Some(reader.varint()?),
+                tag::CLAIM => {
+                    memo.claim = Some(Claim { slot: Label::read(reader)?, sequence: reader.u64()? })
+                }
                 tag::BEST => {
                     let fee = reader.varint()?.try_into().map_err(|_| WireError::Invalid("fee"))?;
                     best = Some(FeeRate::new(fee, reader.u32()?));
@@ -106,6 +147,14 @@ impl Memo {
             }
         }
         Ok((memo, best))
+    }
+}
+
+impl Claim {
+    /// What its slot is indexed under. No transaction has this id.
+    pub(crate) fn key(&self) -> Txid {
+        let hash = sha256(&[b"slot", self.slot.0.as_bytes()]);
+        Reader::new(&hash).txid().expect("a hash has 32 bytes")
     }
 }
 

@@ -57,6 +57,8 @@ pub enum Reply {
     Imported(ImportOutcome),
     /// The change is on disk, and so many outpoints are watched.
     Watching(Result<usize, WatchLimit>),
+    /// The arming could have published an old state, and has had no effect.
+    Misarmed(crate::BadClaim),
 }
 
 impl Reply {

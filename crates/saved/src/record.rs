@@ -442,13 +442,14 @@ impl Record {
         }
     }
 
-    /// What it is indexed under: every txid in it, every coin that it spends, and its channel if it was armed.
+    /// What it is indexed under: every txid in it, every coin that it spends, and its channel and slot if it was armed.
     pub(super) fn subjects(&self) -> impl Iterator<Item = Subject> {
         let txids = self.all_txs().map(Tx::txid).chain(self.abandoned_txid());
         let premise = self.premise.as_ref().map(|premise| premise.coin);
         let coins = self.all_txs().flat_map(Tx::outpoints).chain(premise);
         let channel = self.fuse.as_ref().and_then(|fuse| fuse.funding).map(Fuse::channel);
-        txids.map(Subject::Tx).chain(coins.map(Subject::Coin)).chain(channel)
+        let slot = self.memo.as_ref().and_then(|memo| Some(memo.claim.as_ref()?.key()));
+        txids.chain(slot).map(Subject::Tx).chain(coins.map(Subject::Coin)).chain(channel)
     }
 
     /// The fee of one of its transactions, unless a coin of that is spent in the chain or unknown.

@@ -51,6 +51,10 @@ impl Log for Group {
         self.member.is_log_complete()
     }
 
+    fn has_left_out(&self) -> bool {
+        self.member.left_out().is_some()
+    }
+
     fn propose(&mut self, entry: Vec<u8>) -> Option<u64> {
         self.member.propose(entry).ok()
     }

@@ -21,7 +21,7 @@ pub(super) struct TestLog {
     pub entries: Vec<Vec<u8>>,
     applied: usize,
     pub notes: Vec<Vec<u8>>,
-    tokens: u64,
+    pub tokens: u64,
 }
 
 impl Log for TestLog {

@@ -150,7 +150,12 @@ pub(super) fn is_needless(
     }
     let known = if slot >= logged_from { shared_index } else { 0 };
     let is_handed_over = |end: Row| known == 0 && row.serial < end.serial && row.stamp < end.stamp;
-    let is_logged = |(slot, copy): &(Slot, Row)| !table.is_own(*slot) && copy.stamp >= row.stamp;
+    let is_logged = |(slot, copy): &(Slot, Row)| {
+        // A slot's mark goes by its sequence alone.
+        let is_mark = row.item.is_tombstone() && row.item.claim().is_some();
+        !table.is_own(*slot)
+            && if is_mark { copy.item == row.item } else { copy.stamp >= row.stamp }
+    };
     Ok(row.judged_at < known
         || matches!(row.item, Item::HandOver(_))
         || table.copies_of(&row.item, store)?.iter().any(is_logged)

@@ -50,7 +50,7 @@ struct UnderWay {
     way: Way,
     /// The calls that it has parts of. Only the last may have more.
     calls: Vec<Waiting>,
-    /// The transactions that it arms.
+    /// The transactions that it arms, and the keys of their slots.
     txids: Vec<Txid>,
 }
 
@@ -90,6 +90,11 @@ impl Changes {
     pub fn arms(&self, txid: Txid) -> bool {
         self.under_way.as_ref().is_some_and(|change| change.txids.contains(&txid))
             || self.waiting.iter().any(|call| call.change.arms(txid))
+    }
+
+    /// Whether an arming for the slot with this key has been judged, and is about to be acknowledged.
+    pub fn is_claiming(&self, key: Txid) -> bool {
+        self.under_way.as_ref().is_some_and(|change| change.txids.contains(&key))
     }
 
     pub fn poll_timeout(&self) -> Moment {
@@ -142,7 +147,8 @@ impl Changes {
             return;
         }
         let armed = entry.rows.iter().filter_map(|(_, row)| row.as_ref()?.item.armed());
-        let txids = armed.clone().flat_map(|armed| &armed.txids).copied().collect();
+        let keys = armed.clone().filter_map(|armed| Some(armed.memo.claim.as_ref()?.key()));
+        let txids = armed.clone().flat_map(|armed| &armed.txids).copied().chain(keys).collect();
         let way = match &mut cx.log {
             // Even an empty entry is logged: a leader that has been replaced would answer from the past.
             Some(log) => {
@@ -238,9 +244,7 @@ impl Changes {
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
         {
-            if !call.is_begun {
-                call.change.fit_to_group(cx);
-            }
+            let fitted = if call.is_begun { Ok(()) } else { call.change.fit_to_group(cx) };
             let arming = call.change.next_item().and_then(|item| item.armed()).zip(call.after);
             let is_late = call.change.source == Source::Call
                 && arming.is_some_and(|(armed, after)| is_overtaken(armed, after, line, state.2));
@@ -248,6 +252,8 @@ impl Changes {
             let (batch, committed) = (call.change.batch, draft.entry.judged_at);
             let outcome = if batch.is_some_and(|batch| line.is_halted(batch)) {
                 Err(Reply::NotLeader.into())
+            } else if let Err(error) = fitted {
+                Err(Reply::StorageFailed(error).into())
             } else if is_late {
                 Err(Reply::Void { committed, has_ended: true }.into())
             } else {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use ferro_chain::{ChainView, DiskAllowance};
+use ferro_chain::{ChainView, DiskAllowance, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
 use super::armed::{Armed, Arming};
+use super::claims::Vetting;
 use super::entry::{Entry, Removals};
 use super::request::{MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
 use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Stamped};
@@ -44,6 +45,7 @@ pub(super) struct PendingEntry<'a> {
     class: Option<(Source, bool)>,
     added: BTreeSet<RowId>,
     ended: BTreeSet<Slot>,
+    vetting: Vetting<'a>,
     watched: usize,
     armed_bytes: u64,
     room: u64,
@@ -109,6 +111,7 @@ impl<'a> PendingEntry<'a> {
             class: None,
             added: BTreeSet::new(),
             ended: BTreeSet::new(),
+            vetting: Vetting::new(table, records, cx),
             watched: table.watched_count(),
             armed_bytes: table.armed_bytes,
             room: ROWS_PER_ENTRY,
@@ -117,9 +120,15 @@ impl<'a> PendingEntry<'a> {
 
     pub fn has_room_for(&self, change: &WatchChange) -> bool {
         // It may arm the same transactions on other terms.
-        let is_repeat = change.next_item().is_some_and(|item| self.added.contains(&item.id()));
+        let is_repeat = change.next_item().is_some_and(|item| self.is_added(item));
         let class = (change.source, change.is_removal());
         self.room > 0 && !is_repeat && self.class.is_none_or(|own| own == class)
+    }
+
+    /// Whether it has this item, or has changed that one's slot.
+    fn is_added(&self, item: &Item) -> bool {
+        let mark = item.claim().map(|(key, _)| RowId::Tombstone(Removal::Claims(key, 0)));
+        mark.into_iter().chain([item.id()]).any(|id| self.added.contains(&id))
     }
 
     /// Takes as many of a call's steps as fit. If it fails, it has taken none, and has no more room.
@@ -129,6 +138,11 @@ impl<'a> PendingEntry<'a> {
         after: Option<u64>,
         quota: Option<Quota>,
     ) -> Result<(), Box<Reply>> {
+        if let Some(Item::Armed(armed)) =
+            change.next_item().filter(|_| change.source == Source::Call)
+        {
+            self.vetting.vet(armed)?;
+        }
         if let Some(limit) =
             quota.and_then(|quota| self.exceeded_by(change, quota.for_source(change.source)))
         {
@@ -138,9 +152,15 @@ impl<'a> PendingEntry<'a> {
         // A call that has seen the whole log is never late.
         let after = after.filter(|after| *after < self.entry.judged_at);
         let before = (self.entry.rows.len(), self.entry.findings.len());
-        while let Some(step) = change.steps.pop_front_if(|_| self.room > 0) {
+        while self.room > 0
+            && change.next_item().is_none_or(|item| item.claim().is_none() || !self.is_added(item))
+            && let Some(step) = change.steps.pop_front()
+        {
             self.room = if self.allowance.is_left(self.chain) { self.room - 1 } else { 0 };
             let is_timely = match step {
+                Step::Add(Stamped(Item::Tombstone(Removal::Claims(key, sequence)), stamp), _) => {
+                    self.claim((key, sequence), (None, stamp), change).map(|()| true)
+                }
                 Step::Add(Stamped(Item::Tombstone(removal), stamp), _) => {
                     self.remove((removal, stamp), after, change)
                 }
@@ -160,6 +180,8 @@ impl<'a> PendingEntry<'a> {
                 return Err(is_timely.map_or_else(Reply::StorageFailed, void).into());
             }
         }
+        // Only the last call of an entry may have more.
+        self.room = if change.steps.is_empty() { self.room } else { 0 };
         Ok(())
     }
 
@@ -169,7 +191,10 @@ impl<'a> PendingEntry<'a> {
             self.table.index.find(subject).filter(|slot| among.contains(Slot(*slot))).count()
         };
         if let item @ Item::Armed(armed) = change.next_item()? {
-            let is_over = !quota.allows_armed(self.armed_bytes + armed.disk_bytes());
+            // A wallet that could not replace its old state could not revoke it either.
+            let freed_bytes = self.outranked_by(item).iter().map(Armed::disk_bytes).sum::<u64>();
+            let is_over = armed.disk_bytes() > freed_bytes
+                && !quota.allows_armed((self.armed_bytes + armed.disk_bytes()) - freed_bytes);
             let is_crowded = item
                 .subjects()
                 .any(|subject| sharing(subject, &self.table.armed) >= MAX_ARMED_PER_TXID);
@@ -209,6 +234,7 @@ impl<'a> PendingEntry<'a> {
         let outranks = |row: &Row, stamp| Some(row.stamp) >= stamp;
         if is_copy
             && (tombstones.iter().any(|(_, row)| outranks(row, stamp))
+                || self.is_outranked(&item)?
                 || stamp.is_none() && self.has_fired(&item)?)
         {
             if change.outcome == ImportOutcome::Known {
@@ -240,12 +266,60 @@ impl<'a> PendingEntry<'a> {
                 let stamps = &self.records.store.stamps;
                 let stamp = stamp.unwrap_or_else(|| stamps.take(self.clock));
                 change.outcome = ImportOutcome::Saved;
+                if let Some(claim) = item.claim() {
+                    self.claim(claim, (Some(id), Some(stamp)), change)?;
+                }
                 self.added.insert(id);
                 self.write(item, (stamp, is_copy), copy)
             }
         };
         self.entry.findings.extend(finding.map(|finding| (slot, Finding { serial, ..*finding })));
         Ok(true)
+    }
+
+    /// Ends the rows that claim a slot by lower sequences, but for the one that is about to be `renewed`. A tombstone then
+    /// marks this sequence, and outlasts the row that has it.
+    fn claim(
+        &mut self,
+        (key, sequence): (Txid, u64),
+        (renewed, stamp): (Option<RowId>, Option<Timestamp>),
+        change: &mut WatchChange,
+    ) -> Result<(), StorageError> {
+        let (mark, mut old_mark) = (Item::Tombstone(Removal::Claims(key, sequence)), None);
+        for (slot, row) in self.logged_claims(&mark)? {
+            if row.item.is_tombstone() {
+                old_mark = Some((slot, row));
+            } else if row.item.claim() < mark.claim() && Some(row.item.id()) != renewed {
+                self.end(slot, row.serial, Some(Ending::Superseded));
+            }
+        }
+        self.added.insert(mark.id());
+        if old_mark.as_ref().is_none_or(|(_, old)| old.item.claim() < mark.claim()) {
+            // Of two copies of a row, the one with the later stamp counts.
+            let stamp = stamp.max(old_mark.as_ref().map(|(_, old)| old.stamp.next()));
+            change.outcome = ImportOutcome::Saved;
+            self.write(mark, (stamp.unwrap_or_default(), change.source == Source::Copy), old_mark);
+        }
+        Ok(())
+    }
+
+    /// The log's rows for the slot of `item`.
+    fn logged_claims(&self, item: &Item) -> Result<Vec<(Slot, Row)>, StorageError> {
+        let Some((key, _)) = item.claim() else { return Ok(Vec::new()) };
+        let mut rows = self.table.claims(key, &self.records.store)?;
+        rows.retain(|(slot, _)| !self.table.is_own(*slot));
+        Ok(rows)
+    }
+
+    fn is_outranked(&self, item: &Item) -> Result<bool, StorageError> {
+        Ok(self.logged_claims(item)?.iter().any(|(_, row)| row.item.claim() > item.claim()))
+    }
+
+    /// The armed records that an item would end by its sequence.
+    fn outranked_by(&self, item: &Item) -> Vec<Armed> {
+        let rows = self.logged_claims(item).unwrap_or_default().into_iter();
+        let lower = rows.filter(|(_, row)| row.item.claim() < item.claim());
+        lower.filter_map(|(_, row)| row.item.armed().cloned()).collect()
     }
 
     /// Whether a row from an earlier release's backup has fired since. If that release has fired it, and a parent is

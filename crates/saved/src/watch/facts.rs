@@ -25,7 +25,9 @@ impl WatchChange {
                 }
                 Item::Tombstone(Removal::Armed(txid)) => What::Abandon(*txid),
                 Item::Tombstone(Removal::Channel(funding)) => What::Disarm(*funding),
-                Item::Watch(_) | Item::Tombstone(Removal::Watch(_)) | Item::HandOver(_) => {
+                Item::Watch(_)
+                | Item::Tombstone(Removal::Watch(_) | Removal::Claims(..))
+                | Item::HandOver(_) => {
                     return None;
                 }
             };

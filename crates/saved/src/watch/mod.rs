@@ -9,8 +9,8 @@
 //! | [`bids`], [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`request`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
-//! | [`parents`], [`deadline`], [`waking`], [`unapplied`], [`ended`] | Firing and ending armed rows. |
+//! | [`request`], [`claims`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
+//! | [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
 mod adoption;
@@ -18,6 +18,8 @@ mod armed;
 mod armed_page;
 mod bids;
 mod changes;
+mod claims;
+mod clearance;
 mod codec;
 mod contests;
 mod deadline;
@@ -344,6 +346,10 @@ impl Watcher {
         rows.iter().flatten().any(|(_, row)| row.stamp == fired.called_at())
     }
 
+    pub fn handle_confirmed(&mut self, token: u64) {
+        self.waking.clearance.handle_confirmed(token, &mut self.table);
+    }
+
     pub fn handle_deposed(&mut self) {
         self.changes.give_up();
         self.unapplied = Unapplied::default();
@@ -455,12 +461,11 @@ impl Watcher {
     ) {
         if cx.is_ready {
             self.unapplied.run_slice(calls, reconciler, cx);
-            let parts =
-                &mut Parts { table: &mut self.table, scan: &mut self.scan, calls, reconciler };
+            let Self { table, scan, changes, .. } = self;
+            let parts = &mut Parts { table, scan, changes, calls, reconciler };
             self.waking.run_slice(parts, cx);
-            let may_end = || {
-                cx.log.as_ref().is_none_or(|log| log.may_judge()) && !self.changes.has_own_change()
-            };
+            let may_end =
+                || cx.log.as_ref().is_none_or(|log| log.may_judge()) && !changes.has_own_change();
             if let Some(ended) = self.waking.poll_ended(may_end, parts, cx) {
                 self.changes.push(None, ended, None);
             }

@@ -8,7 +8,7 @@ use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
 use crate::record::Premise;
-use crate::{BatchId, Context, Ending, ImportOutcome, Timestamp};
+use crate::{BatchId, Context, Ending, ImportOutcome, StorageError, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
 pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
@@ -112,15 +112,22 @@ impl WatchChange {
         Self { source: Source::Copy, ..self }
     }
 
-    pub(super) fn fit_to_group(&mut self, cx: &Context<'_>) {
+    /// Drops what a member of f7429a71 could not read. It fails if that would be a slot.
+    pub(super) fn fit_to_group(&mut self, cx: &Context<'_>) -> Result<(), StorageError> {
+        let is_upgraded = cx.log.as_deref().is_none_or(|log| log.is_upgraded());
+        if !is_upgraded && self.steps.iter().any(|step| step.item().and_then(Item::claim).is_some())
+        {
+            return Err(StorageError::Failed("slots need every member to be upgraded".into()));
+        }
         for step in &mut self.steps {
             if let Step::Add(Stamped(Item::Armed(armed), _), _) = step {
                 cx.fit_to_group(&mut armed.goal, &mut armed.sightings);
-                if cx.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
+                if !is_upgraded {
                     (armed.memo, armed.best) = Default::default();
                 }
             }
         }
+        Ok(())
     }
 
     /// Whether it arms a record that holds this transaction.

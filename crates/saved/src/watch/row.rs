@@ -77,6 +77,8 @@ pub(super) enum Removal {
     Armed(Txid),
     /// Those that name this funding outpoint.
     Channel(OutPoint),
+    /// Those that [claim](super::claims) the slot with this key by a lower sequence, whatever their stamps.
+    Claims(Txid, u64),
 }
 
 /// No two rows have the same.
@@ -188,6 +190,17 @@ impl Item {
         if let Self::Armed(armed) = self { Some(armed) } else { None }
     }
 
+    /// The key of its slot, and the sequence that it has or that it marks.
+    pub fn claim(&self) -> Option<(Txid, u64)> {
+        match self {
+            Self::Armed(armed) => {
+                armed.memo.claim.as_ref().map(|claim| (claim.key(), claim.sequence))
+            }
+            Self::Tombstone(Removal::Claims(key, sequence)) => Some((*key, *sequence)),
+            _ => None,
+        }
+    }
+
     pub fn holds(&self, txid: Txid) -> bool {
         self.armed().is_some_and(|armed| armed.txids.contains(&txid))
     }
@@ -200,6 +213,7 @@ impl Item {
         match self {
             Self::Watch(outpoint) => RowId::Watch(*outpoint),
             Self::Armed(armed) => RowId::Armed(armed.id()),
+            Self::Tombstone(Removal::Claims(key, _)) => RowId::Tombstone(Removal::Claims(*key, 0)),
             Self::Tombstone(removal) => RowId::Tombstone(*removal),
             Self::HandOver(store) => RowId::HandOver(*store),
         }
@@ -209,7 +223,7 @@ impl Item {
     pub fn subjects(&self) -> impl Iterator<Item = Subject> {
         let only = match self {
             Self::Watch(outpoint) => Some(Subject::Coin(*outpoint)),
-            Self::Armed(_) => None,
+            Self::Armed(_) => self.claim().map(|(key, _)| Subject::Tx(key)),
             Self::Tombstone(removal) => Some(removal.subject()),
             Self::HandOver(store) => Some(Subject::Tx(*store)),
         };
@@ -232,7 +246,7 @@ impl Removal {
     pub fn subject(self) -> Subject {
         match self {
             Self::Watch(coin) | Self::Channel(coin) => Subject::Coin(coin),
-            Self::Armed(txid) => Subject::Tx(txid),
+            Self::Armed(txid) | Self::Claims(txid, _) => Subject::Tx(txid),
         }
     }
 
@@ -296,6 +310,9 @@ impl Item {
             Self::Tombstone(Removal::Watch(outpoint)) => outpoint.write(bytes.u8(flag | 3)),
             Self::Tombstone(Removal::Armed(txid)) => txid.write(bytes.u8(flag | 4)),
             Self::Tombstone(Removal::Channel(funding)) => funding.write(bytes.u8(flag | 5)),
+            Self::Tombstone(Removal::Claims(key, sequence)) => {
+                key.write(bytes.u8(flag | 8)).u64(*sequence)
+            }
             Self::HandOver(store) => store.write(bytes.u8(flag | 6)),
         };
         let bytes = sightings.iter().fold(bytes, |bytes, sightings| sightings.write(bytes));
@@ -324,6 +341,7 @@ impl Codec for Stamped {
                 armed.goal = goal;
                 Item::Armed(armed)
             }
+            8 => Item::Tombstone(Removal::Claims(reader.txid()?, reader.u64()?)),
             _ => return Err(WireError::Invalid("kind of row")),
         };
         if let Item::Armed(armed) = &mut item {

@@ -37,6 +37,8 @@ pub(super) struct Table {
     pub armed: SlotSet,
     pub armed_bytes: u64,
     pub bids: Bids,
+    /// Those of them that claim a wallet's slot.
+    pub claimants: SlotSet,
     /// For each that has a funding outpoint, that outpoint's tag and then its slot.
     by_funding: BTreeSet<u64>,
     /// The same during a start, since a tree is quicker to build at once, and smaller then.
@@ -97,6 +99,7 @@ impl Table {
             armed,
             armed_bytes,
             bids: Bids::default(),
+            claimants: SlotSet::default(),
             by_funding,
             loaded_fundings: Vec::with_capacity(
                 size.fundings as usize + SIZE_STEP.min(size.fundings) as usize,
@@ -190,7 +193,20 @@ impl Table {
 
     /// Whether a row is here only because a disk has brought it back, or has missed its end.
     pub fn is_removed(&self, row: &Row, store: &Store) -> Result<bool, StorageError> {
+        if let Some((key, sequence)) = row.item.claim()
+            && self
+                .claims(key, store)?
+                .iter()
+                .any(|(_, it)| it.item.claim() > Some((key, sequence)))
+        {
+            return Ok(true);
+        }
         Ok(self.tombstones_of(&row.item, store)?.iter().any(|(_, it)| it.stamp >= row.stamp))
+    }
+
+    /// The armed rows that claim the slot with this key, and the tombstone that marks its highest sequence.
+    pub fn claims(&self, key: Txid, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
+        self.find(Subject::Tx(key), |item| item.claim().is_some_and(|(own, _)| own == key), store)
     }
 
     /// Has [`listeners_of`](Self::listeners_of) give this slot, for as long as it has its row.
@@ -294,8 +310,8 @@ impl Table {
         }
         self.tombstones_by_age.remove(&(row.serial, slot));
         self.bids.set(slot, None);
-        let Self { watches, tombstones, listeners, .. } = self;
-        [watches, tombstones, listeners].into_iter().for_each(|set| set.remove(slot));
+        let Self { watches, tombstones, listeners, claimants, .. } = self;
+        [watches, tombstones, listeners, claimants].into_iter().for_each(|set| set.remove(slot));
         let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
         [slots, armed, unchecked, unchecked_armed, woken, fired, ending]
             .into_iter()
@@ -383,6 +399,11 @@ impl Table {
                 self.armed.insert(slot);
                 self.armed_bytes += armed.disk_bytes();
                 self.bids.set(slot, armed.best.map(Into::into));
+                armed.memo.claim.is_some().then(|| self.claimants.insert(slot));
+                // The very next arming must find it, if that spends the same coin.
+                if let Some(Ok(arming)) = armed.awaited.is_empty().then(|| armed.open()) {
+                    self.listen(slot, arming.coins().map(Subject::Coin));
+                }
             }
             Item::Tombstone(_) => {
                 self.tombstones.insert(slot);

@@ -68,12 +68,12 @@ impl Unapplied {
     }
 }
 
-/// Those that the entries would add, and not remove again.
+/// Those that the entries would add, and not remove again. One that claims a slot needs a leader.
 fn armed_rows(log: &dyn Log) -> BTreeMap<Slot, Row> {
     let entries = log.unapplied().into_iter().filter_map(|(_, bytes)| Entry::decode(&bytes).ok());
     let last = BTreeMap::from_iter(entries.flat_map(|entry| entry.rows));
-    let armed =
-        |(slot, row): (_, Option<Row>)| Some((slot, row.filter(|row| row.item.armed().is_some())?));
+    let may_fire = |row: &Row| row.item.armed().is_some() && row.item.claim().is_none();
+    let armed = |(slot, row): (_, Option<Row>)| Some((slot, row.filter(may_fire)?));
     last.into_iter().filter_map(armed).collect()
 }
 

@@ -4,7 +4,7 @@
 //! one when a parent comes or a funding is spent, an alarm when a lock ends or that spend is buried, and a new
 //! record if it may have ended the row.
 //!
-//! Each member fires by itself. The row stays, and fires again after a crash, until the leader or the lone node
+//! Each member fires by itself, unless the row needs [clearance](super::clearance). The row stays, and fires again after a crash, until the leader or the lone node
 //! finds its ordinary record durable. From then on reorganizations are that record's business.
 
 use std::collections::BTreeSet;
@@ -16,6 +16,8 @@ use ferro_wire::Moment;
 
 use super::adoption::is_needless;
 use super::armed::Lock;
+use super::changes::Changes;
+use super::clearance::{Clearance, is_sure};
 use super::codec::Codec;
 use super::contests::Contests;
 use super::deadline::count_start;
@@ -53,20 +55,22 @@ pub(super) struct Waking {
     /// The rows that wait for a call which is about to end them, or for a parent's reconciliation, and when they are next checked.
     put_off: (BTreeSet<Slot>, Moment),
     contests: Contests,
+    pub clearance: Clearance,
 }
 
 /// The parts that a check works on.
 pub(super) struct Parts<'a> {
     pub table: &'a mut Table,
     pub scan: &'a mut Scan,
+    pub changes: &'a Changes,
     pub calls: &'a mut Calls,
     pub reconciler: &'a mut Reconciler,
 }
 
 impl Waking {
     pub fn new(keep_blocks: u32) -> Self {
-        let (alarms, round, held_until, put_off, contests) = Default::default();
-        Self { alarms, round, keep_blocks, held_until, put_off, contests }
+        let (alarms, round, held_until, put_off, contests, clearance) = Default::default();
+        Self { alarms, round, keep_blocks, held_until, put_off, contests, clearance }
     }
 
     /// After a reorganization, any lock may end sooner, and any funding be unspent.
@@ -94,6 +98,7 @@ impl Waking {
         let has_checks = !table.woken.is_empty() || !table.unchecked_armed.is_empty();
         let moments = [
             has_checks.then_some(self.held_until),
+            Some(self.clearance.poll_timeout().max(self.held_until)),
             has_endings(table).then_some(self.round.1),
             self.put_off.0.first().map(|_| self.put_off.1.max(self.held_until)),
         ];
@@ -106,6 +111,7 @@ impl Waking {
         if cx.is_restrained() {
             return self.held_until = now + PAUSE / 10;
         }
+        self.clearance.run_slice(parts.table, parts.reconciler, cx);
         if self.put_off.1 <= now {
             let (slots, _) =
                 std::mem::replace(&mut self.put_off, (BTreeSet::new(), now + PAUSE / 2));
@@ -208,6 +214,7 @@ impl Waking {
             true => arming.lock(chain),
             false => Some(Lock::Height(chain.tip().height + 1)),
         };
+        lock.inspect(|_| self.clearance.forget(slot));
         match lock {
             Some(_) if is_awaiting => {}
             Some(Lock::Height(height)) => _ = self.alarms[0].insert((height, slot)),
@@ -218,6 +225,7 @@ impl Waking {
             {
                 self.put_off.0.insert(slot);
             }
+            None if !self.is_cleared((slot, &row), parts, cx) => {}
             None => {
                 if armed.blocks().is_some() {
                     fired.fuse.start = count_start((&arming, armed), &parents, cx);
@@ -239,6 +247,18 @@ impl Waking {
         parts.table.ending.insert(slot);
         self.round.1 = cx.clock.now;
         Ok(())
+    }
+
+    fn is_cleared(
+        &mut self,
+        (slot, row): (Slot, &Row),
+        parts: &Parts<'_>,
+        cx: &Context<'_>,
+    ) -> bool {
+        row.item.claim().is_none_or(|(key, _)| {
+            let is_sure = is_sure(parts.reconciler, cx) && !parts.changes.is_claiming(key);
+            self.clearance.clears((slot, row.serial), is_sure, cx)
+        })
     }
 
     /// Sees to the end of a row that lacks a parent, if its funding is spent. Returns whether that is.

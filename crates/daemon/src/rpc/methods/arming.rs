@@ -3,7 +3,8 @@
 use bitcoin::Amount;
 use ferro_chain::{Tx, Txid};
 use ferro_node::{
-    Armed, ArmedPage, ArmedQuery, Arming, Call, Deadline, Memo, Reply, SavedReply, WatchChange,
+    Armed, ArmedPage, ArmedQuery, Arming, Call, Claim, Deadline, Memo, Reply, SavedReply,
+    WatchChange,
 };
 use ferro_pool::{Reason, Refusal};
 use serde::Serialize;
@@ -31,6 +32,18 @@ const FEE_SAT: Param = Param::optional(
     "what the node can tell without the missing parent",
     "what the package or the top rung pays, for `listatrisk`",
 );
+const SLOT: Param = Param::optional(
+    "slot",
+    Kind::Text,
+    "none",
+    "your name for a series of states, of which only the one with the highest `sequence` may fire",
+);
+const SEQUENCE: Param = Param::optional(
+    "sequence",
+    Kind::Number,
+    "none",
+    "its place there. A lower one is error -8, and so is a higher one once the old state's time has come",
+);
 const CHANNEL: Param = Param::required("funding", Kind::Object, "`{txid, vout}`");
 
 pub(super) const METHODS: &[Method] = &[
@@ -53,6 +66,8 @@ pub(super) const METHODS: &[Method] = &[
                 "none",
                 "a deadline as in `armladder`, for `listatrisk`",
             ),
+            SLOT,
+            SEQUENCE,
         ],
         result: "that of `submitpackage`, without `fees`.",
         plan: |args| arm(args, package(args, "package")?, None),
@@ -78,6 +93,8 @@ pub(super) const METHODS: &[Method] = &[
             RUNG_IS_GOAL,
             LABEL,
             FEE_SAT,
+            SLOT,
+            SEQUENCE,
         ],
         result: "that of `armpackage`, for the first rung.",
         plan: |args| {
@@ -92,7 +109,7 @@ pub(super) const METHODS: &[Method] = &[
             CHANNEL,
             Param::optional("after", Kind::Number, "0", "the `next` of the page before"),
         ],
-        result: "`{armed: [{txids, missing, label?, children?, blocks?, goal?}], next?}`. `missing` are the parents that \
+        result: "`{armed: [{txids, missing, label?, slot?, sequence?, children?, blocks?, goal?}], next?}`. `missing` are the parents that \
                  were missing when it was armed.",
         plan: listarmed,
     },
@@ -124,7 +141,16 @@ fn arm(args: &Args, txs: Vec<Tx>, ladder: Option<(Vec<Tx>, u32)>) -> Result<Plan
             .because("that is more than all coins")
             .within("fee_sat"));
     }
-    let memo = Memo { deadline, fee_sat, ..Memo::default() };
+    let claim = match (args.optional("slot")?, args.optional("sequence")?) {
+        (Some(slot), Some(sequence)) => Some(Claim { slot, sequence }),
+        (None, None) => None,
+        _ => {
+            return Err(
+                Code::InvalidParameter.because("Give both `slot` and `sequence`, or neither")
+            );
+        }
+    };
+    let memo = Memo { deadline, fee_sat, claim, ..Memo::default() };
     let arming = Arming { txs, ladder, rung_is_goal, funding: args.optional("funding")? };
     Ok(Plan::submit(noted(args, memo, Call::Arm(arming))?, move |reply| {
         let verdict = match reply {
@@ -135,6 +161,9 @@ fn arm(args: &Args, txs: Vec<Tx>, ladder: Option<(Vec<Tx>, u32)>) -> Result<Plan
                 Err(Refusal::new(Reason::StorageFailed, limit.to_string()))
             }
             Reply::Saved(SavedReply::Judged(verdict)) => verdict,
+            Reply::Saved(SavedReply::Misarmed(why)) => {
+                return Err(Code::InvalidParameter.because(why.to_string()));
+            }
             Reply::Saved(SavedReply::Ladder(Err(error))) => {
                 return Err(Code::InvalidParameter.because(error.to_string()));
             }
@@ -150,6 +179,8 @@ struct Listed {
     txids: Vec<Id>,
     missing: Vec<Id>,
     label: Option<String>,
+    slot: Option<String>,
+    sequence: Option<u64>,
     children: Option<Vec<Id>>,
     blocks: Option<u32>,
     goal: Option<&'static str>,
@@ -194,6 +225,8 @@ impl Listed {
             txids: ids(armed.shown_txids()),
             missing: ids(&armed.awaited),
             label: armed.memo.label.as_ref().map(ToString::to_string),
+            slot: armed.memo.claim.as_ref().map(|claim| claim.slot.to_string()),
+            sequence: armed.memo.claim.as_ref().map(|claim| claim.sequence),
             children: armed.ladder.map(|_| ids(armed.child_txids())),
             blocks: armed.blocks(),
             goal: armed.ladder.map(|_| armed.goal.as_str()),

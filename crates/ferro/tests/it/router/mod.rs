@@ -10,6 +10,7 @@ mod operating;
 mod reads;
 mod returns;
 mod risks;
+mod slots;
 mod spends;
 mod ungrouped;
 mod unreached;

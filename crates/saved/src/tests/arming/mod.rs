@@ -9,6 +9,7 @@ mod parents;
 mod repeats;
 mod restored;
 mod restoring;
+mod slots;
 mod stamps;
 mod telling;
 
