@@ -9,8 +9,8 @@ use ferro_wire::{Moment, NodeId};
 
 /// For how long gossip may still be bringing a builder what a low floor let it ask for.
 const LOW_FLOOR_LASTS: Duration = Duration::from_secs(10);
-/// A builder is *busy* while its heartbeats take this much longer than its quickest. It is *swamped* at the second:
-/// an answer through a carrier crosses six such queues, so none can come in time.
+/// A builder is *busy* while its heartbeats take this much longer than its quickest. From the second it is *swamped*,
+/// since no answer can be in time. That lasts while it is busy, or retries would hold its queue just there.
 const BUSY_MS: i64 = 500;
 const SWAMPED_MS: i64 = 1_500;
 /// The quickest is forgotten by a part in so many of the time that passes, since clocks drift and paths change.
@@ -150,10 +150,10 @@ impl Builders {
     /// Goes by the heartbeat that has just come, if there is a link that it can have come by.
     pub fn note_lateness(&mut self, builder: u16, is_linked: bool) {
         let beat = self.beats[usize::from(builder)].filter(|_| is_linked);
-        for (set, least_ms) in [(&mut self.busy, BUSY_MS), (&mut self.swamped, SWAMPED_MS)] {
-            let is_late = beat.is_some_and(|beat| beat.late_ms >= least_ms);
-            *set = *set & !bit_of(builder) | if is_late { bit_of(builder) } else { 0 };
-        }
+        let late_by =
+            |ms| if beat.is_some_and(|it| it.late_ms >= ms) { bit_of(builder) } else { 0 };
+        self.busy = self.busy & !bit_of(builder) | late_by(BUSY_MS);
+        self.swamped = self.swamped & self.busy | late_by(SWAMPED_MS);
     }
 
     /// The busy and the congested builders, while they are few enough for the others to do their work. They get only first copies.
