@@ -205,16 +205,19 @@ impl Downloads {
         );
         // A node that is short of time connects a block first. Its links are still read, for the carriers.
         self.is_yielding = cx.is_connecting && is_behind && !cx.is_unanswered;
-        let share_bytes =
-            cx.strain.narrow_bytes.unwrap_or(u64::MAX) / self.suppliers.len().max(1) as u64;
-        let widest_bytes = self.slice_bytes().min(share_bytes);
+        let fellows = common.neighbours.values().filter(|_| cx.strain.narrow_bytes.is_some());
+        let fellows = fellows.filter(|it| it.peer.is_builder).count().max(1) as u64;
+        // A narrow builder shares its window among its fellows. Relays were told to offer nothing, and get a request each.
+        let shares = cx.strain.narrow_bytes.map_or([u64::MAX; 2], |bytes| [1, bytes / fellows]);
+        let widest_bytes = shares.map(|bytes| bytes.min(self.slice_bytes()));
         // Of what makes the next block, the cheapest would otherwise wait for as long as a network stays narrow.
         let level_from = cx.strain.narrow_bytes.map(|_| least_in_next_block(cx.pool));
         common.stats.hurried_ticks += u64::from(is_hurried);
         let mut links = Vec::from_iter(self.suppliers.keys().copied());
         links.retain(|&link| {
             let mut fetcher = self.fetcher(link, common, cx);
-            fetcher.supplier.window.widest_bytes = widest_bytes;
+            fetcher.supplier.window.widest_bytes =
+                widest_bytes[usize::from(fetcher.neighbour.peer.is_builder)];
             fetcher.supplier.queue.level_from = level_from;
             if is_congested {
                 fetcher.supplier.window.forgive_lateness();
