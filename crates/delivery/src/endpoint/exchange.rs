@@ -38,7 +38,7 @@ const STRANGERS_BYTES: (u64, u64) = (32 << 10, 256 << 10);
 const ASKED_ON: (u64, u64) = (2_000, 8_000);
 /// While most builders say that they have lately been full, each counts this many times. All that has had no receipt
 /// meanwhile comes again, and would fill them anew.
-const RECOVERING_COST: u64 = 4;
+const RECOVERING_COST: u64 = 16;
 /// What each of those counts as at least, toward a flood.
 const ASKED_BYTES: u64 = 64;
 /// Among many builders, the urgent messages that are passed on singly, a second and at once. One rescue that enters here
