@@ -81,6 +81,27 @@ It decides the size of the full run, and shows what to mend before it. Three thi
 - **The fill has 45 s**, and the builders' share gets what the relays' leaves. Every fault keeps its time.
 - **The herd's last check names each builder that lacks a close.** It still wants all 40, and the operators still share their hosts.
 
+**It does not fit, and [missed 19 of 31 lines](../results/scale/rehearsals/424/goals.txt).** That was one run of 424 nodes at aa90ade1, with a stale profile. The hosts of 52 were 22% idle when calm, and 2% in the storm.
+Pool sync had left the profile, and a relay got only 6% of its transactions twice. But the hypervisor and the tunnel took a fifth of a host, which left a relay 0.11 core, and it wanted more.
+
+| What failed | Why |
+|---|---|
+| A full block took 24 s to the median relay, and 299 relays said that they were catching up | Main threads took 65% of a host, with no function above 4%, and signatures 16%. Pools then trailed, so a tenth of each block was fetched, and its signatures checked |
+| 10,812 of the herd were late | The median close was acknowledged after 11 s, and was at a builder 0.17 s later. The largest operator needs 1.3 s of its main thread, and had 0.11 core |
+| 323 timed packages were late, and 509 of the director's | Builders 5, 6, 21, 35 and 36 had 29 to 49% of their cores stolen, and their main loops were busy all the time, for minutes. 95% allows two. A builder on a good machine was 50 to 60% busy |
+| Those builders' load | Each heard 50 offers for each transaction. And each had saved the ladders' hidden pins, and kept offering them to its 39 fellows, which was two fifths of what a builder received |
+| 39 nodes ended on a tip that no builder was seen on | The apparatus. The director made a block for its open deadlines while the hosts compared their tips. It no longer does |
+| The leader kept its power | The starved group changed its leader after the cut was ordered |
+
+**Our wrong guess was that the offers and pool sync were the excess.** They were a third of the profile, and the hosts were as full without them, because a full host had hidden what else the relays wanted to do.
+
+These machines also give free memory back to their hypervisor. Touching 4 GiB took 14 s, and 4.5 s just after. Page faults took a twentieth of a relay's host, so a quick return of freed memory (3a92355c) was undone.
+
+## What density does pass?
+
+The full run's rule is then the largest network that a rehearsal allows. The same rehearsal is played at 32 relays to a host, which makes 7,404 nodes on 2,048 cores.
+By the profiles a relay wants about 0.13 core in the storm, so those hosts should be a fifth idle. The builders no longer echo the pins, and shed their relays' service when they are short of time.
+
 ## Three failures, traced
 
 This is the run of 312. **Shown** means that the hosts' records, the profiles or the metrics of six relays show it. **Read** means that it is only read from the code of 65ca5c73. No cure has been tried.
