@@ -72,9 +72,38 @@ One run each, of seed 1, at 3,000 tx/s unless it says otherwise. None but `censo
 
 On real processes, `stress_model.py --relays 40 --queue 2 --room 1.5 --narrow 3 --fault squeeze:15` **had drained in two runs of three**. In the third all queues stayed at about 2 s for the minute that followed, with four retries for each first copy. The program from before these rules drained in two of two. Little here applies to three builders, but we have not shown that it is not to blame.
 
-**So the recovery of builders that are all full is open**, and has no page among the bugs, since it has no test that fails. A source tries again every 1.5 s however late the builders are, and carriers drop those tries only from 1.5 s of lateness. Queues can settle there. Repeat `all-slow` among 12,000 first, now that searches no longer flood.
+**So the recovery of builders that are all full is open**, and has no page among the bugs, since it has no test that fails. A source tries again every 1.5 s however late the builders are, and carriers drop those tries only from 1.5 s of lateness. Queues can settle there. [The next section](#when-all-are-full) has what was done about it.
 
 Not run: `tools/storms`, `ferro bench --hostile`, and the herd on real processes. `crates/delivery` has 9,439 lines and 56 spans of time, where f7429a71 had 9,065 and 56.
+
+## When all are full
+
+The repeat among 12,000 failed: 165 of 2,173 rescues were late, and all 40 builders ended with a queue. Among 100 nodes the test passed only by its seed, and seeds 3 and 4 ended with nine queues.
+There the recovery was mostly small packets: full batches on every link, an offer for each transaction, and the answers to retries. So while most builders say that they are congested:
+
+13. **Batches are 300 ms apart**, and the answers to retries go in them.
+14. **A builder's gossip has one turn at a tick**, and does not hurry.
+15. **A retry that gossip has already brought is not passed on whole.** Eight carriers' copies had each seemed the first. Questions are passed on a sixteenth as much, where rule 9 had a quarter.
+16. **Nobody asks for heartbeats through every peer**, from when a third say so.
+17. **A builder stays swamped until it is no longer busy.** Retries had held queues at the 1.5 s from which they are dropped. This holds however many are congested.
+
+| `all-slow` among 100, as they were added | Seeds that drained | Seed 1's packets in the last 5 s, for a room of 2,700 |
+|---|--:|--:|
+| Before | 0 of 4, after a slight change elsewhere | 2,597 |
+| The first parts of 13 and 15, and 16 | 2 of 4 | |
+| 14 | 8 of 9, on two commits | 2,583 |
+| The rest of 13 | 5 of 5 | 2,405 |
+| 17 | 2 of 3 | |
+| The rest of 15 | 4 of 4 | 2,076 |
+
+**Among 12,000 it still does not drain.** With all but the last two rows, 39 builders had a queue ten seconds after, and we stopped the run there. Asks took 7,900 packets a second, down from 11,200, where the calm has 1,900.
+We infer that most are on couriers' own links: one that has brought no heartbeat for 12 s must be asked on again, and the full queue had dropped two packets in five. Sources also learn too late to stop their payments' retries.
+Heartbeats that name the spared builders would tell them within a second. The calm before it took 14,927 packets a second, and 15,737 in its first five seconds. No other trouble was run again at that size.
+
+**`stress_model.py` drains more often, and not always.** Without rule 17, one run of three drained. With it six of seven did within 25 s, and four within the 15 that are asked. The seventh still had its queues after 30 s.
+Between 0.5 and 1.5 s of lateness, a payment's answer is too late to save a retry, and the retry is not dropped.
+
+`crates/delivery` has grown to 9,967 lines, so that aim is missed too.
 
 ## Wrong guesses
 

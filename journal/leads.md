@@ -33,7 +33,8 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - `a_network_with_an_electrum_server_has_few_genesis_coins_unless_it_began_without` failed once beside the other tests: `gettxout` did not find genesis coin 127,999. The test's own faucet draws that coin once in 16,000 runs, so it may be a wrong answer. It then passed 60 of 60, and is not traced. The test now reads what the faucet drew, so a second failure would be one.
 - In one hostile run on a starved host, a rescue by `sendrawtransaction` [never reached 95% of the builders](questions-and-revivals.md#with-the-feeds-attackers).
 - Three hostile runs of 15 had [late ordinary payments](questions-and-revivals.md#where-the-late-payments-come-from), during the reorganization.
-- [Three real builders that are all squeezed](full-builders.md) did not drain in one run of three.
+- [Builders that are all full](full-builders.md#when-all-are-full) do not drain among 12,000 simulated nodes, nor did three real ones in one run of seven.
+- A restarted builder takes [18 s to get 9,600 couriers back](crowded-builder.md).
 - `one-honest-peer` is [slower with the feed](feed.md), and so is a cut with several builders on each side.
 - `delivery_cases.py` fails seeds 9101 (`ordinary`) and 9111 (`island`) as `no-climb`. Only a side member is refused there, which the specification now allows, so the judge is out of date.
 - Instrumented for a profile, `ferro bench-saved --group` ended with error -20 in three runs of three. A release build passed its one run.

@@ -13,3 +13,53 @@ So packets were dropped, and TCP's waits made the delay. [The rules for full bui
 4. **A flood is no reason.** Losses count only while payments are an eighth of what comes, and the window narrows only while it brings a quarter.
 
     unshare --net --mount lab/tools/narrow-builder target/release/ferro
+
+## What a builder's bytes are
+
+Builders now count them by errand, in `ferro_builder_received_bytes_total` and its twin for what is sent. These are kB a second, in and out, without what TCP and the records add. The cap leaves 2,500 each way.
+The census has the exit, but no attack, no block and no feed. The storm is the median builder in the second minute of the next rehearsal, at aa90ade1.
+
+| | Census of 312 | Of 12,000 | The storm |
+|---|--:|--:|--:|
+| Payments, passed on once | 993; 946 | 927; 904 | 1,241; 1,122 |
+| Their signed answers | 108; 217 | 423; 857 | 127; 260 |
+| Couriers' offers and receipts | 236; 4 | 240; 9 | **1,645; 1,434** |
+| Carried rescues, three copies of each | 200; 125 | 236; 25 | **760; 521** |
+| Their signed answers | 35; 88 | 8; 64 | **309; 733** |
+| Questions and checks | 10; 8 | 37; 36 | 230; 162 |
+| Heartbeats, asked for or not | 18; 35 | 42; 379 | 32; 88 |
+| Gossip's names | 253; 249 | 389; 388 | **1,023; 1,887** |
+| Gossip's fetches and pool sync | 189; 155 | 154; 168 | 535; 669 |
+| The feed; blocks | | | 0; 4,360 and 39; 1,276 |
+
+**Two fifths of what came in the storm was an echo.** The ladder's hidden pin is submitted at all 40 builders, five times a second, and is outbid at once. Each builder saved it, and offered it to its 39 fellows in every round until the next block.
+Those paused its links for the waste, so it tried carriers too. No census had a client at a builder, and we had guessed at the bump loops. Hence:
+
+5. **One of many builders sends nothing again while a rival keeps it out of its own pool.** Gossip shows its fellows that rival.
+6. **A builder whose payments have waited for its processor for 1.5 s sheds too**: followers, audits, and the offers to and from relays. None begins while a third are strained, since relays need some to follow.
+
+## What each gains
+
+| One run each, on real processes of a crowded machine | Before | After |
+|---|--:|--:|
+| Rule 5, among 12 builders: a builder's offers a second | 644 | 56 |
+| Their kB a second; its main loop's share of a core | 627; 0.30 | 56; 0.07 |
+| Rules 1 to 4: packets lost on the way in, once the cap has lasted 2 s | 10 to 25% | 0 to 6% |
+| The p99 of the exit by courier; without one, s | 0.98; 1.44 | 0.78; 0.54 |
+| Payments: the p99, s; those over ten seconds, of 270 | 10.5; 6 | 3.5; 0 |
+
+The last three are of `--builders 10 --relays 5 --rate 1000 --exits 80 --mbit 4`, where the builder had been receiving 5. The cap is a third of that run. At 5 Mbit/s the p99s were 0.30, 0.29 and 0.96 s. Rule 6 has only its unit tests.
+
+**Rules 1 to 4 alone did not save the next rehearsal**, whose p99 by courier was 5.4 s. All six noticed the cap, but the echo and the names took the whole of it. And their windows were shared among 126 links, so a fellow had 2 kB, and they fetched 30 kB a second. Now only fellows share it.
+
+## What failed
+
+- **Fetching the best first** kept rescues to 0.7 s, and left the cheapest payments for 14.8 s. So all that makes the next block goes in its order.
+- **Narrowing for late heartbeats too.** Behind queues of 2 s every builder took itself for the only one, and all dismissed their followers. Now only losses count.
+- **Pacing or receive windows in the kernel** were not tried. With segments of 60 kB a window cannot be small, and a fellow's rescues share a connection with its payments.
+
+## Open
+
+- A narrow builder drops the payments that enter there until their carriers hear of it, which takes up to 9 s among 12,000. Gossip or a retry then brings them. Heartbeats could name the fellows that are spared.
+- It still serves blocks and pool sync, in bursts that overflow a short queue.
+- The simulator's line counts packets and tells of no loss, so only `narrow-builder` and the rehearsals try rules 1 to 4.

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-730 of 753 are fixed, and 13 are physical limits.
+731 of 754 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -493,6 +493,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
+| [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
 | [nothing-crosses-between-two-feeds](nothing-crosses-between-two-feeds.md) | 2 | broken promise | fixed |

@@ -30,6 +30,7 @@ pub(super) struct Member {
     pub(super) timer_ms: u64,
     pub(super) is_connecting: bool,
     pub(super) is_short_of_time: bool,
+    pub(super) strain: crate::Strain,
     view: MemoryView,
     outbox: Outbox,
 }
@@ -79,6 +80,7 @@ impl Mesh {
             timer_ms: 1,
             is_connecting: false,
             is_short_of_time: false,
+            strain: crate::Strain::default(),
             view: MemoryView::new(),
             outbox: Outbox::default(),
         };
@@ -259,6 +261,7 @@ impl Mesh {
     /// Does what a node does around each call into gossip, and gives the intake one slice.
     pub(super) fn drive(&mut self, index: usize, call: impl FnOnce(&mut Gossip, &mut Context<'_>)) {
         let is_short_of_time = self.members[index].is_short_of_time;
+        let strain = self.members[index].strain;
         let Member { pool, gossip, intake, forks, view, outbox, jobs, is_connecting, .. } =
             &mut self.members[index];
         let (is_connecting, is_unanswered) = (*is_connecting, !self.has_receipts);
@@ -276,7 +279,7 @@ impl Mesh {
                 forks,
                 is_ready: true,
                 is_unanswered,
-                strain: crate::Strain::default(),
+                strain,
                 is_delivered,
                 is_connecting,
                 roots,
@@ -300,7 +303,7 @@ impl Mesh {
             forks,
             is_ready: true,
             is_unanswered,
-            strain: crate::Strain::default(),
+            strain,
             is_delivered,
             is_connecting,
             roots,

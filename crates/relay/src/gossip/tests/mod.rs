@@ -13,6 +13,7 @@ mod mesh;
 mod overload;
 mod returns;
 mod sharing;
+mod shedding;
 mod sparing;
 mod starving;
 mod sync;

@@ -1,0 +1,58 @@
+//! A builder that is short of room or of time. It is member 0, and member 1 is its fellow.
+
+use ferro_wire::peers::Features;
+
+use super::feeding::{SETTLING_MS, upstream};
+use super::mesh::Mesh;
+use super::payment;
+use crate::Strain;
+
+const RELAYS: u8 = 20;
+const WINDOW_BYTES: u64 = 32 << 10;
+
+fn builders_with_relays() -> Mesh {
+    let mut mesh = Mesh::with_builders(2 + RELAYS, 2);
+    (mesh.features, mesh.has_receipts) = (Features::FEED, true);
+    (1..mesh.members.len()).for_each(|other| mesh.link(other, 0));
+    mesh.run_ms(SETTLING_MS);
+    mesh
+}
+
+fn followers(mesh: &Mesh) -> usize {
+    (2..mesh.members.len()).filter(|relay| upstream(mesh, *relay) == Some(0)).count()
+}
+
+#[test]
+fn one_that_sheds_has_no_followers_and_hears_no_relay_until_that_is_over() {
+    let mut mesh = builders_with_relays();
+    assert!(followers(&mesh) > 0);
+    mesh.members[0].strain.is_shedding = true;
+    mesh.run_ms(1_000);
+    let [unheard, heard] = [0, 1].map(|coin| payment(coin, 1_000));
+    mesh.submit(2, &[&unheard]);
+    mesh.run_ms(1_000);
+    assert!(followers(&mesh) == 0 && !mesh.holds(0, &[&unheard]));
+
+    mesh.members[0].strain = Strain::default();
+    mesh.run_ms(2_000);
+    mesh.submit(2, &[&heard]);
+    mesh.run_ms(1_000);
+    assert!(mesh.holds(0, &[&heard]));
+}
+
+#[test]
+fn a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has() {
+    let mut mesh = builders_with_relays();
+    mesh.members[0].strain =
+        Strain { is_congested: true, is_shedding: true, narrow_bytes: Some(WINDOW_BYTES) };
+    mesh.run_ms(1_000);
+    let payments = Vec::from_iter((0..1_000).map(|coin| payment(coin, 1_000 + u64::from(coin))));
+    payments.iter().for_each(|tx| mesh.submit(1, &[tx]));
+    let mut most_asked = 0;
+    for _ in 0..300 {
+        mesh.run_ms(10);
+        most_asked = most_asked.max(mesh.asked_of(1).count() as u64);
+    }
+    assert_eq!(most_asked, WINDOW_BYTES / 512);
+    assert!(mesh.holds(0, &Vec::from_iter(&payments)));
+}
