@@ -10,7 +10,7 @@ use ferro_wire::blocks::{BatchHash, BlockRequest, BlockResponse, FULL_RESPONSE_B
 use ferro_wire::{LinkId, Moment};
 
 use super::download::{Body, Download, IdList, Lie};
-use super::matching::{Matches, Matching};
+use super::matching::{Matches, Matching, Sought};
 use super::neighbour::{Neighbour, SentRequest};
 use super::sources::{Choice, Fetch, RIVAL_SOURCES};
 use super::{Blocks, Context, Misbehaviour};
@@ -28,6 +28,8 @@ const MAX_ASKED_BLOCKS: usize = 4;
 const TOO_SMALL_TO_MATCH: usize = 2_000;
 /// A block this many times larger than all that we hold is not worth its list of short ids.
 const TOO_LARGE_TO_MATCH: usize = 16;
+/// Blocks that share one job, the first of which waits for all.
+const MAX_MATCHED: usize = 8;
 /// Blocks of other branches that are searched for one block's transactions.
 const MAX_RIVALS: usize = 8;
 /// Stale ones are looked for among this many recent headers, and this far below the block.
@@ -309,28 +311,34 @@ impl Blocks {
         self.deliver_if_whole(id, context);
     }
 
-    /// Starts looking for the transactions of the earliest block that is ready for it.
+    /// Starts looking for the transactions of the earliest block that is ready for it, and of those that are no cheaper.
     pub(super) fn plan_matching(
         &mut self,
         chain: &Chain,
         pooled: impl FnOnce(FeeRate) -> Option<Vec<(Tx, Checked)>>,
-    ) -> Option<(HeaderId, Matching)> {
+    ) -> Option<Matching> {
         if self.is_matching {
             return None;
         }
-        let (id, download, list) = self.fetches.iter_mut().find_map(|(id, fetch)| {
-            let Download::Ids(list) = &fetch.download else { return None };
-            let list = list.is_whole().then(|| list.clone())?;
-            Some((*id, &mut fetch.download, list))
-        })?;
-        let preview = self.previews.of(list.outline.hash());
-        let pooled = pooled(preview.map_or(FeeRate::new(0, 1), |known| known.preview.price))?;
-        *download = Download::Matching(list.clone());
-        let IdList { outline, ids, .. } = list;
+        let mut ready = (self.fetches.iter_mut())
+            .filter_map(|(id, fetch)| {
+                let Download::Ids(list) = &fetch.download else { return None };
+                let list = list.is_whole().then(|| list.clone())?;
+                let preview = self.previews.of(list.outline.hash());
+                let price = preview.map_or(FeeRate::new(0, 1), |known| known.preview.price);
+                Some((*id, &mut fetch.download, list, price))
+            })
+            .peekable();
+        let least = ready.peek()?.3;
+        let pooled = pooled(least)?;
+        let covered = ready.filter(|(.., price)| price.cmp_rate(least).is_ge());
+        let blocks = Vec::from_iter(covered.take(MAX_MATCHED).map(|(id, download, list, _)| {
+            *download = Download::Matching(list.clone());
+            Sought { id, outline: list.outline, ids: list.ids, rivals: rivals(chain, id) }
+        }));
         self.is_matching = true;
-        let (hasher, rivals) = (self.hasher.clone(), rivals(chain, id));
         let pool_tip = chain.tree()[chain.shown_tip()].hash();
-        Some((id, Matching { outline, ids, hasher, pooled, pool_tip, rivals }))
+        Some(Matching { blocks, hasher: self.hasher.clone(), pooled, pool_tip })
     }
 
     pub(super) fn finish_matching(
@@ -339,7 +347,6 @@ impl Blocks {
         found: Matches,
         context: &mut Context<'_>,
     ) {
-        self.is_matching = false;
         self.stats.transactions_matched += found.slots.iter().flatten().count() as u64 - 1;
         let Some(Download::Matching(list)) = self.download(id) else { return };
         let list = list.clone();

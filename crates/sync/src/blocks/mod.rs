@@ -209,17 +209,17 @@ impl Blocks {
         chain: &Chain,
         pooled: impl FnOnce(FeeRate) -> Option<Vec<(Tx, Checked)>>,
     ) -> Option<BlockJob> {
-        self.jobs.pop_front().or_else(|| {
-            let (id, matching) = self.plan_matching(chain, pooled)?;
-            Some(BlockJob(Work::Match(id, Box::new(matching))))
-        })
+        self.jobs
+            .pop_front()
+            .or_else(|| Some(BlockJob(Work::Match(Box::new(self.plan_matching(chain, pooled)?)))))
     }
 
     /// Takes the outcome of a job.
     pub fn finish(&mut self, outcome: BlockOutcome, context: &mut Context<'_>) {
         match outcome.0 {
-            Done::Matched(id, found) => {
-                self.finish_matching(id, found, context);
+            Done::Matched(blocks) => {
+                self.is_matching = false;
+                blocks.into_iter().for_each(|(id, found)| self.finish_matching(id, found, context));
                 self.advance(context);
             }
             Done::Served(link, answers) => {
@@ -313,7 +313,7 @@ impl Blocks {
 pub struct BlockJob(Work);
 
 enum Work {
-    Match(HeaderId, Box<Matching>),
+    Match(Box<Matching>),
     /// With whether all of them are about the latest blocks.
     Serve(LinkId, Vec<Task>, bool),
 }
@@ -322,7 +322,7 @@ enum Work {
 pub struct BlockOutcome(Done);
 
 enum Done {
-    Matched(HeaderId, Matches),
+    Matched(Vec<(HeaderId, Matches)>),
     Served(LinkId, Vec<Answer>),
 }
 
@@ -330,7 +330,7 @@ impl BlockJob {
     /// Does the work.
     pub fn run(self) -> BlockOutcome {
         BlockOutcome(match self.0 {
-            Work::Match(id, matching) => Done::Matched(id, matching.run()),
+            Work::Match(matching) => Done::Matched(matching.run()),
             Work::Serve(link, tasks, _) => {
                 Done::Served(link, tasks.into_iter().map(Task::run).collect())
             }
@@ -345,7 +345,7 @@ impl BlockJob {
     /// How many transactions the job hashes or reads, for a caller that models its time.
     pub fn tx_count(&self) -> u64 {
         match &self.0 {
-            Work::Match(_, matching) => (matching.pooled.len() + matching.ids.len()) as u64,
+            Work::Match(matching) => matching.tx_count() as u64,
             Work::Serve(_, tasks, _) => tasks.iter().map(|task| task.tx_count() as u64).sum(),
         }
     }

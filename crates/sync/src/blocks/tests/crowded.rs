@@ -35,3 +35,17 @@ fn a_builder_does_not_wait_for_a_slow_relay_whose_link_came_back_first() {
     net.run_for(Duration::from_millis(500));
     assert_eq!((net.height(0), net.nodes[0].blocks.stats().timeouts), (1, 0));
 }
+
+#[test]
+fn the_blocks_of_a_rush_that_wait_for_the_pool_share_one_reading_of_it() {
+    let mut net = Net::new(2);
+    net.link(0, 1);
+    (net.nodes[0].pool, net.nodes[0].is_listing) = (payments(0..10_000), true);
+    (0..6).for_each(|nth| net.publish(1, payments(1_000 * nth..1_000 * (nth + 1)), |_| {}));
+    net.run_for(seconds(1));
+    net.nodes[0].is_listing = false;
+    net.drive(0, Blocks::advance);
+    let stats = net.nodes[0].blocks.stats();
+    assert_eq!((net.height(0), net.nodes[0].listings), (6, 1));
+    assert_eq!((stats.transactions_matched, stats.transactions_fetched), (6_000, 0));
+}

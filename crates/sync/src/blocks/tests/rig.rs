@@ -41,6 +41,9 @@ pub struct Node {
     pub verifier: Arc<CountingVerifier>,
     pub blocks: Blocks,
     pub pool: Vec<Tx>,
+    /// While this is set, its pool has no list to give. And how many it has given.
+    pub is_listing: bool,
+    pub listings: usize,
     pub received_bytes: usize,
     pub sent_bytes: usize,
     pub tamper: Tamper,
@@ -221,6 +224,8 @@ impl Node {
             chain,
             verifier,
             pool: Vec::new(),
+            is_listing: false,
+            listings: 0,
             received_bytes: 0,
             sent_bytes: 0,
             tamper: Box::new(Some),
@@ -231,12 +236,16 @@ impl Node {
     }
 
     fn handle(&mut self, now: Moment, input: impl FnOnce(&mut Blocks, &mut Context<'_>)) {
-        let Self { chain, blocks, pool, outbox, .. } = self;
+        let Self { chain, blocks, pool, outbox, is_listing, listings, .. } = self;
         let context = &mut Context { chain, pooled_txs: pool.len(), outbox, now };
         input(blocks, context);
         loop {
             blocks.announce(context.chain.best_block(), context);
-            let pooled = |_| Some(pool.iter().map(|tx| (tx.clone(), Checked::Witnesses)).collect());
+            let pooled = |_| {
+                *listings += usize::from(!*is_listing);
+                (!*is_listing)
+                    .then(|| pool.iter().map(|tx| (tx.clone(), Checked::Witnesses)).collect())
+            };
             if let Some(job) = blocks.poll_job(context.chain, pooled) {
                 blocks.finish(job.run(), context);
             } else if let Some(job) = context.chain.poll_job() {
