@@ -30,6 +30,18 @@ With real signatures on one overfilled core, relays had a block whole after 4 s,
 
 A rush of full blocks still gives way. Validating those at full priority [once failed the hostile benchmark](bugs/starved-relay-makes-payments-late.md). Our first rule, a limit of 128 MiB, let most of such a rush through, since a body that has not come has no size. It was tightened without running that benchmark.
 
+## What the next rehearsal showed
+
+It had seven hosts of 52 relays at aa90ade1, with the first four changes. **Its hosts were still full, and a block of the storm took 24 s to the median relay.** A calm one took 3.3. The metrics of a few nodes showed three things, whose cures are tested only in virtual time.
+
+| Seen | Cause, as read | Change |
+|---|---|---|
+| A relay that lacked about 43,000 of a block fetched over 100,000, with 25 timeouts. | Eight windows put 48,000 transactions under way. A starved relay read them too slowly, and asked other peers for all of them. The first answers were quick, so its patience stayed at 2 s. | A relay whose main loop is late shares 96 requests among its sources, and waits 5 s. |
+| After the cut, two builders each needed 3.4 s for the ids, with a timeout. One had four more for the body. | Probably a crowded relay's link came back first. No record says whom they asked. | Once three other builders have a block, a builder asks no relay and waits for none. |
+| Six rushed blocks of 3,400 transactions waited 16 s in all for matching, at one relay. | Each had the whole pool read, one after another. | Blocks that wait together share one reading. |
+
+Builders had a full block whole in half a second. Why they took 5 to 10 s more to switch in the reorganization was not traced.
+
 ## What each hop adds
 
 [The pause](block-relay.md) had been chosen by arithmetic. We flooded a list of a megabyte through a throwaway model: a random graph with eight outbound links, 40 builders, the world's delays, and three crossings for a hop. Each uplink sends one whole list after another, which flatters short pauses.

@@ -34,6 +34,9 @@ This is one run, by `perf`'s share of the functions that sketch and list.
 **So under that churn the aim of 0.003 is missed.** That minute includes what the rates had saved up, and the refill, which earns its way. With only the restart, on one core that 22 relays overfilled, both builds took under 0.001.
 We could not make one machine show the storm's 0.03, which needs many links at other heights.
 
+In the next rehearsal, with 52 relays to a host and the first, doubled rates, pool sync had left the hosts' profiles. Three relays that we looked at named 2,000 to 40,000 chunks a second in the storm, which is under 0.001 of a core at 20 ns. Fallen floors began most of their passes.
+A restarted relay that took itself for besieged named 140,000 a second. Builders named 0.2 to 2 million, and a restarted one was listed fifty offers for each that it lacked.
+
 ## Wrong guesses
 
 - **We took a chunk's name to cost 6 ns**, from the storm's profile. That was one page again and again, in the cache. A pass through a cold pool costs about 20 ns a chunk at each end, so the first rates were halved.
