@@ -17,6 +17,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Late payments](late-payments.md) | Builders read each other's payments among the rescues, which made both late. Payments now have their own share, the best go first, and renewals last. |
 | [A herd on a shared host](shared-hosts.md) | Gossip has its own verifiers. Where nodes share a host, each has one, at low priority. Holding gossip back lost. |
 | [52 relays in 32 GB](crowded-memory.md) | The disk was slow because the heaps left no room to cache coins. Lookups read nothing ahead. Giving memory back sooner lost. |
+| [Outside gossip and the pool](outside-the-pool.md) | Packets and fresh memory are what the kernel spends on. A batch is encoded once, coins are prefetched in stages, and no signature is verified twice. |
 | [Cold coins](cold-coins.md) | The benchmarks spend confirmed coins, and other threads read them ahead: always for a batch of calls, and for peers while the disk is slow. |
 | [Builders pass a herd on](herds-passed-on.md) | Gossip brought a herd last. Each stripe now enters by two builders, who push it to the rest as rescues. |
 | [A builder that returns](returning-builders.md) | After a cut, its fellows push the rescues that it has missed. Payments are left to the block and to pool sync. |

@@ -64,3 +64,6 @@ Lookups now have a descriptor that reads nothing ahead. Blocks keep the other, s
 ## What is left
 
 52 relays need about 610 MB each after 14 minutes, with heaps of 350 MiB, and more for a minute after a reorganization. So their oldest coins are on the disk. A longer run outgrows the cache at 19 MB a block, whatever the heap.
+
+The next rehearsal, of 424 nodes, had the lookups' own descriptor and the short purge. Over 15 s, the four hosts of 52 that we read waited for the disk at most 24% of the time. One of them missed its cache under 60 times a second for seven minutes, and up to 11,000 times in the last two.
+So the cache does run out, and each miss now reads one page. That run cannot tell the two changes apart, and the old purge has not been run there with the new lookups.
