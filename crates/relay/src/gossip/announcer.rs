@@ -189,11 +189,17 @@ impl Announcer {
     }
 
     /// Offers what was left to the feeds as overdue. That is news even to those who have it.
-    pub(super) fn press(&mut self, key: TxKey, tx: &Tx, inventory: &mut Inventory) {
+    pub(super) fn press<'a>(
+        &mut self,
+        key: TxKey,
+        tx: &Tx,
+        inventory: &'a mut Inventory,
+    ) -> &'a mut Recent {
         let recent = self.queue(key, tx, false, inventory);
         if std::mem::take(&mut recent.is_left_to_feed) {
             recent.known = 0;
         }
+        recent
     }
 
     /// The position in the log up to which all is listed.
@@ -323,7 +329,7 @@ impl Announcer {
         recent
     }
 
-    /// Stops hiding the payments that a neighbour has offered, or whose time is up. One that most builders hold is left
+    /// Stops hiding the payments whose time is up, or that a neighbour has offered. One that most builders hold is left
     /// to the feeds, unless ours `should_be_prompt` and has failed to bring it.
     pub(super) fn reveal(
         &mut self,
@@ -335,7 +341,9 @@ impl Announcer {
         inventory.hidden.retain(|fingerprint, &mut Hidden { key, parcel, until }| {
             let is_coming = || is_fed && now < until + FEED_WAIT && (cx.is_delivered)(parcel);
             let recent = inventory.recent.find(*fingerprint);
-            if (now < until || is_coming()) && recent.as_ref().is_some_and(|it| it.known == 0) {
+            // Beside a feed, a neighbour that has it has most likely found it at our carrier.
+            let is_secret = recent.as_ref().is_some_and(|it| is_fed || it.known == 0);
+            if (now < until || is_coming()) && is_secret {
                 return true;
             }
             if cx.pool.tx(key).is_some() {

@@ -24,6 +24,12 @@ use crate::{CloseReason, Direction};
 const SLOW_TICKS: u64 = 4;
 /// A node counts as behind for this long after a late tick, or after its intake has narrowed a window.
 const STAYS_BEHIND: Duration = Duration::from_secs(2);
+/// A tick that is later than this counts so many times its lateness towards being starved, up to this span. So one
+/// stall is soon forgotten, and a full host is not taken for idle between two.
+const STARVING: (Duration, u32, Duration) =
+    (Duration::from_millis(10), 10, Duration::from_secs(10));
+/// So many prompt builders, if they are half of all, bring a builder whatever relays could.
+const LEAST_FELLOWS: usize = 8;
 /// For how long a peer's last packages show whether a builder's network is full.
 const SHOWS_FOR: Duration = Duration::from_secs(8);
 /// A tick that is this late shows a stall, and a quarter of it that the node is behind.
@@ -42,8 +48,11 @@ pub(super) struct Downloads {
     /// Whether all are shut for a block.
     is_yielding: bool,
     behind_until: Moment,
+    starved_until: Moment,
     /// Whether most of our outbound peers fail to deliver, or our upstreams withhold.
     pub(super) is_besieged: bool,
+    /// Whether this is one of many builders, and most of the others gossip with it promptly.
+    pub(super) has_fellows: bool,
 }
 
 impl Downloads {
@@ -57,7 +66,9 @@ impl Downloads {
             widest_bytes: u64::MAX,
             is_yielding: false,
             behind_until: Moment::START,
+            starved_until: Moment::START,
             is_besieged: false,
+            has_fellows: false,
         }
     }
 
@@ -103,9 +114,19 @@ impl Downloads {
         if self.is_yielding { 0 } else { self.widest_bytes }
     }
 
-    /// Whether the node has lately been short of time.
+    /// Whether it is behind or starved, and so must not take on more work for each transaction.
+    pub(super) fn is_short_of_time(&self, now: Moment) -> bool {
+        self.is_behind(now) || self.is_starved(now)
+    }
+
+    /// Whether work has lately had to wait for the main loop.
     pub(super) fn is_behind(&self, now: Moment) -> bool {
         now < self.behind_until
+    }
+
+    /// Whether its ticks have been late in heavy traffic. Signatures alone can put a node behind, but cannot starve it.
+    pub(super) fn is_starved(&self, now: Moment) -> bool {
+        now < self.starved_until
     }
 
     pub(super) fn is_hurried(&self) -> bool {
@@ -158,6 +179,40 @@ impl Downloads {
         self.is_builder && self.suppliers.iter().filter_map(vote).sum::<i32>() > 0
     }
 
+    /// Whether most outbound peers fail to deliver. Those on crowded hosts fail too, so that is a siege only if the node
+    /// needs them.
+    fn lacks_peers(&self, common: &Common, now: Moment) -> bool {
+        let vote = |(link, supplier): (&LinkId, &Supplier)| match &common.neighbours[link] {
+            neighbour if neighbour.peer.direction == Direction::Inbound => 0,
+            _ if supplier.window.record(now) == Record::Bad => -1,
+            neighbour => i32::from(neighbour.stats.accepted + neighbour.stats.sound_names > 0),
+        };
+        self.suppliers.iter().map(vote).sum::<i32>() < 0
+    }
+
+    /// Only lateness counts against a fellow. Delivery brings a builder nearly all, so in a storm most answers are useless.
+    fn finds_fellows(&self, common: &Common, cx: &Context<'_>) -> bool {
+        let is_fellow = |(link, supplier): &(&LinkId, &Supplier)| {
+            common.neighbours[*link].peer.is_builder && supplier.window.is_prompt(cx.clock.now)
+        };
+        let fellows = self.suppliers.iter().filter(is_fellow).count();
+        let least = LEAST_FELLOWS.max(cx.roots.params.builders.len() / 2);
+        self.is_builder && !cx.roots.is_cut_off && fellows >= least
+    }
+
+    fn review_time(&mut self, late_by: Duration, feed: &Feed, common: &Common, now: Moment) {
+        let awaits_us = |(link, supplier): (&LinkId, &Supplier)| {
+            !common.neighbours[link].is_stranger() && supplier.window.is_trickle()
+        };
+        if late_by > STARVING.0 && feed.is_heavy(now) {
+            let until = self.starved_until.max(now) + late_by * STARVING.1;
+            self.starved_until = until.min(now + STARVING.2);
+        }
+        if late_by > STALL / 4 || feed.is_behind(now) || self.suppliers.iter().any(awaits_us) {
+            self.behind_until = now + STAYS_BEHIND;
+        }
+    }
+
     /// Moves the waits on, at a tick that may itself be late. Returns the links whose offers have been dropped.
     pub(super) fn tick(
         &mut self,
@@ -167,21 +222,10 @@ impl Downloads {
         cx: &mut Context<'_>,
     ) -> Vec<LinkId> {
         let now = cx.clock.now;
-        let vote = |(link, supplier): (&LinkId, &Supplier)| match &common.neighbours[link] {
-            neighbour if neighbour.peer.direction == Direction::Inbound => 0,
-            _ if supplier.window.record(now) == Record::Bad => -1,
-            neighbour => i32::from(neighbour.stats.accepted + neighbour.stats.sound_names > 0),
-        };
-        // Peers on crowded hosts are late too. That does no harm while both the feed and the receipts come.
-        let needs_peers = !feed.is_fed() || cx.is_unanswered;
-        self.is_besieged = feed.is_besieged(now)
-            || needs_peers && self.suppliers.iter().map(vote).sum::<i32>() < 0;
-        let awaits_us = |(link, supplier): (&LinkId, &Supplier)| {
-            !common.neighbours[link].is_stranger() && supplier.window.is_trickle()
-        };
-        if late_by > STALL / 4 || feed.is_behind(now) || self.suppliers.iter().any(awaits_us) {
-            self.behind_until = now + STAYS_BEHIND;
-        }
+        self.has_fellows = self.finds_fellows(common, cx);
+        let needs_peers = !self.has_fellows && (cx.is_unanswered || !feed.is_fed());
+        self.is_besieged = feed.is_besieged(now) || needs_peers && self.lacks_peers(common, now);
+        self.review_time(late_by, feed, common, now);
         // The scheduler cannot cut one delivery short. So after a stall they are small, and grow slowly.
         self.widest_bytes = match 1 + (late_by.as_millis() / STALL.as_millis()) as u64 {
             1 => self.widest_bytes.saturating_add(self.widest_bytes / 4),
@@ -195,7 +239,9 @@ impl Downloads {
         // An overload makes receipts and peers late too, and a hurry would feed it.
         let is_congested =
             cx.strain.is_congested || cx.strain.is_shedding || self.is_congested(common, now);
-        let is_hurried = (cx.is_unanswered || self.is_besieged) && !is_behind && !is_congested;
+        let is_hurried = (cx.is_unanswered && !self.has_fellows || self.is_besieged)
+            && !is_behind
+            && !is_congested;
         self.in_flight.is_hurried = is_hurried;
         let counts = is_slow_tick || !is_behind;
         let step = if is_behind && !cx.is_unanswered { period / SLOW_TICKS as u32 } else { period };

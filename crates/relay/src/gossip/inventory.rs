@@ -34,9 +34,9 @@ pub(super) struct Inventory {
     /// What waits for the announcer's rates. A pool sync must not take it past them.
     pub(super) paced: BTreeSet<TxKey>,
     /// The transactions that the latest block took from our pool. A neighbour that lacks the block
-    /// may still offer them. That is rare, and a block is large, so they are not indexed: they are
-    /// split into unsorted lists by prefix, and a search reads one list.
-    confirmed: Vec<Vec<Fingerprint>>,
+    /// may still offer them, and audits name them. A block is large, so they are not indexed: they are
+    /// split into lists by prefix, each with whether a search has sorted it yet.
+    confirmed: Vec<(Vec<Fingerprint>, bool)>,
     tip_changed: Moment,
     /// What has been fetched on this tip, only to find no room in the pool.
     pub(super) roomless_bytes: u64,
@@ -71,8 +71,10 @@ impl Inventory {
         if *cause != RemoveCause::Confirmed {
             self.recent.find(fingerprint).into_iter().for_each(Recent::displace);
         } else {
-            self.confirmed.resize_with(CONFIRMED_HEAPS, Vec::new);
-            let heap = &mut self.confirmed[fingerprint.prefix as usize % CONFIRMED_HEAPS];
+            self.confirmed.resize_with(CONFIRMED_HEAPS, Default::default);
+            let (heap, is_sorted) =
+                &mut self.confirmed[fingerprint.prefix as usize % CONFIRMED_HEAPS];
+            *is_sorted = false;
             heap.extend((heap.len() < HEAP_ENTRIES).then_some(fingerprint));
         }
         if *cause == RemoveCause::Replaced {
@@ -121,11 +123,11 @@ impl Inventory {
         package
     }
 
-    /// Forgets what is no longer recent.
-    pub(super) fn age(&mut self, now: Moment) {
+    /// Forgets what is no longer recent. A node that `is_starved` reads its audits late, and its neighbours are late with the block.
+    pub(super) fn age(&mut self, is_starved: bool, now: Moment) {
         self.recent.tick(now);
         self.refusals.doubt_if_due(now);
-        if self.tip_age(now) >= TIP_SETTLES {
+        if self.tip_age(now) >= TIP_SETTLES && !is_starved {
             self.confirmed = Vec::new();
         }
     }
@@ -134,13 +136,19 @@ impl Inventory {
         now - self.tip_changed
     }
 
-    /// Whether the tip took this from our pool, less than [`TIP_SETTLES`] ago.
-    pub(super) fn has_just_confirmed(&self, (id, salt): (ShortId, Salt)) -> bool {
-        let heap = self.confirmed.get(id.prefix as usize % CONFIRMED_HEAPS);
-        let is_it = |fingerprint: &Fingerprint| {
-            fingerprint.prefix == id.prefix && salt.shorten(*fingerprint) == id
+    /// Whether the tip took this from our pool. That is known for at least [`TIP_SETTLES`].
+    pub(super) fn has_just_confirmed(&mut self, (id, salt): (ShortId, Salt)) -> bool {
+        let Some((heap, is_sorted)) = self.confirmed.get_mut(id.prefix as usize % CONFIRMED_HEAPS)
+        else {
+            return false;
         };
-        heap.is_some_and(|heap| heap.iter().any(is_it))
+        if !std::mem::replace(is_sorted, true) {
+            heap.sort_unstable_by_key(|fingerprint| fingerprint.prefix);
+        }
+        let from = heap.partition_point(|fingerprint| fingerprint.prefix < id.prefix);
+        let mut alike =
+            heap[from..].iter().take_while(|fingerprint| fingerprint.prefix == id.prefix);
+        alike.any(|fingerprint| salt.shorten(*fingerprint) == id)
     }
 }
 

@@ -471,7 +471,7 @@ impl Gossip {
         }
         let is_holding = self.release_held(cx);
         self.announcer.has_no_feed = self.is_builder_without_feed(cx);
-        let awaits_feed = self.feed.is_fed() && !self.downloads.is_behind(now);
+        let awaits_feed = self.feed.is_fed() && !self.downloads.is_short_of_time(now);
         self.announcer.reveal((self.feed.is_fed(), awaits_feed), &mut self.common, cx);
         self.announcer.tick(self.downloads.is_hurried(), &mut self.common, cx);
         let feed_due = self.tick_feed(late_by, cx);
@@ -480,7 +480,7 @@ impl Gossip {
         let (common, downloads) = (&mut self.common, &self.downloads);
         let measure = |link| (self.sync.round_trip(link), downloads.is_prompt(link, now));
         self.routes.choose(measure, common, cx.outbox);
-        common.inventory.age(now);
+        common.inventory.age(downloads.is_starved(now), now);
         // Otherwise it could add a message after each pause, faster than its queue drains.
         for link in common.neighbours.keys().filter(|link| self.serving.is_overfull(**link)) {
             cx.outbox.pause(*link, now + 2 * period);

@@ -45,9 +45,9 @@ impl Neighbour {
         }
     }
 
-    /// Whether it has a feed, at least for what pays enough.
+    /// Whether it is a relay with a feed, at least for what pays enough.
     pub(super) fn is_fed(&self) -> bool {
-        self.offered_below_sat_per_kvb != u64::MAX
+        !self.peer.is_builder && self.offered_below_sat_per_kvb != u64::MAX
     }
 
     /// Whether anyone could have opened this link: we did not choose it, and it is no builder.

@@ -12,6 +12,7 @@ use ferro_wire::gossip::feed::FeedMessage;
 use ferro_wire::gossip::{MAX_PAGE_OFFERS, Magnitude, Offer};
 use ferro_wire::{Fingerprint, Moment};
 
+use crate::Direction;
 use crate::gossip::neighbour::Neighbour;
 use crate::gossip::packing::Listing;
 use crate::gossip::{Context, Gossip, PassCause};
@@ -21,6 +22,8 @@ pub(in crate::gossip) const RIPE: Duration = Duration::from_secs(3);
 const AUDIT_EVERY: Duration = Duration::from_secs(3);
 /// By this age it has been named.
 pub(super) const AUDITED_BY: Duration = RIPE.saturating_add(AUDIT_EVERY);
+/// With so many names in the log, traffic counts as heavy for this long. That is over 80 transactions a second.
+const HEAVY: (usize, Duration) = (500, Duration::from_secs(20));
 /// The names that the log holds. Any more are left to a pool sync.
 const MAX_NAMES: usize = 1 << 17;
 
@@ -29,6 +32,9 @@ pub(super) struct Audits {
     /// What has been passed on and not yet named, oldest first.
     log: VecDeque<Named>,
     due: Moment,
+    pub(super) heavy_until: Moment,
+    /// Neighbours without a feed have not been offered all that is named by then.
+    pub(super) go_to_all_until: Moment,
 }
 
 #[derive(Clone, Copy)]
@@ -43,6 +49,9 @@ struct Named {
 impl Audits {
     pub(super) fn log(&mut self, key: TxKey, tx: &Tx, listing: Listing, at: Moment) {
         let (feerate, size) = (Magnitude::of(listing.sat_per_kvb), Magnitude::of(listing.bytes));
+        if self.log.len() >= HEAVY.0 {
+            self.heavy_until = at + HEAVY.1;
+        }
         if self.log.len() < MAX_NAMES {
             self.log.push_back(Named { key, fingerprint: Fingerprint::of(tx), feerate, size, at });
         }
@@ -54,7 +63,7 @@ impl Gossip {
     pub(super) fn send_audits(&mut self, cx: &mut Context<'_>) -> Moment {
         let (feed, now) = (&mut self.feed, cx.clock.now);
         let is_pooled = |named: &Named| cx.pool.tx(named.key).is_some();
-        let mut ripe = Vec::new();
+        let (mut ripe, is_starved) = (Vec::new(), self.downloads.is_starved(now));
         if now >= feed.audits.due {
             feed.audits.due = now + AUDIT_EVERY;
             let count = feed.audits.log.partition_point(|named| now - named.at >= RIPE);
@@ -65,12 +74,21 @@ impl Gossip {
         for (link, member) in &mut feed.members {
             let Some(neighbour) = self.common.neighbours.get_mut(link) else { continue };
             let mut messages = Vec::new();
-            if member.is_owed_names || member.standing.fed_from != Magnitude::MAX {
+            // Those who chose us count on our audits. The others' only join feeds that no builders do.
+            let is_due = match member.standing.fed_from {
+                Magnitude::MAX => now < feed.audits.go_to_all_until + AUDIT_EVERY,
+                _ if neighbour.peer.is_builder => false,
+                _ => !is_starved || neighbour.peer.direction == Direction::Inbound,
+            };
+            if is_due || member.is_owed_names {
                 messages = audit(&ripe, neighbour);
             }
             if member.is_owed_names && now >= member.named_at + AUDIT_EVERY {
                 (member.is_owed_names, member.named_at) = (false, now);
-                let unripe = Vec::from_iter(feed.audits.log.iter().copied().filter(is_pooled));
+                // Its feed still brings the rest.
+                let is_owed = |named: &Named| named.feerate < member.standing.fed_from;
+                let unripe = feed.audits.log.iter().copied().filter(is_owed);
+                let unripe = Vec::from_iter(unripe.filter(is_pooled));
                 messages.extend(audit(&unripe, neighbour));
             }
             messages.into_iter().for_each(|message| cx.outbox.send(*link, message));

@@ -18,11 +18,9 @@ use crate::gossip::{Context, Gossip, PassCause};
 const DEFERRAL: Duration = Duration::from_millis(1_500);
 /// A feed that trails by no more than this is on time. Stamps come twice in it.
 const ON_TIME: Duration = Duration::from_secs(1);
-/// The longest wait for an upstream that says it is late, which still leaves an audit its ten seconds. A node that is
-/// short of time itself waits as long as for its own backlog.
+/// The longest wait for an upstream that says it is late, and for signatures, of which it could send more than we can
+/// verify. That still leaves an audit its ten seconds. A starved node waits as long as for its own backlog.
 const LONGEST_WAIT: Duration = Duration::from_millis(2_500);
-/// The same for signatures, of which an upstream could send more than we can verify.
-const SIGNATURES_WAIT: Duration = Duration::from_secs(2);
 /// The names of each kind that a chosen peer and a stranger can have waiting, and the least that a message counts as.
 const MAX_QUEUED: [usize; 2] = [24 << 13, 4 << 13];
 const MESSAGE_NAMES: usize = 16;
@@ -31,9 +29,8 @@ const MESSAGE_NAMES: usize = 16;
 pub(super) struct Inbox {
     queues: BTreeMap<(LinkId, Source), Queue>,
     last_served: Option<(LinkId, Source)>,
-    /// What was due before this may be looked up, if our own backlog allows.
+    /// What was due before this may be looked up, once our own batches of that time have been judged.
     open_until: Moment,
-    ticked_at: Moment,
 }
 
 #[derive(Default)]
@@ -91,9 +88,8 @@ impl Inbox {
         });
     }
 
-    fn due(&self, Backlog { fresh, slow, .. }: &Backlog) -> impl Iterator<Item = (LinkId, Source)> {
-        let signatures = slow.oldest().max(self.ticked_at.earlier_by(SIGNATURES_WAIT));
-        let until = self.open_until.min(fresh.oldest()).min(signatures);
+    fn due(&self, backlog: &Backlog) -> impl Iterator<Item = (LinkId, Source)> {
+        let until = self.open_until.min(backlog.fresh.oldest());
         let is_due = move |queue: &Queue| queue.messages.front().is_some_and(|it| it.0 < until);
         self.queues.iter().filter(move |(_, queue)| is_due(queue)).map(|(key, _)| *key)
     }
@@ -128,10 +124,11 @@ impl Gossip {
 
     /// Works out, at a tick, how far the inbox may be read.
     pub(super) fn review_inbox(&mut self, now: Moment) {
-        let patience = if self.downloads.is_behind(now) { OLDEST } else { LONGEST_WAIT };
+        let patience = if self.downloads.is_starved(now) { OLDEST } else { LONGEST_WAIT };
         let brought = self.feed.following.brought_until().filter(|_| self.feed.is_fed());
-        let until = brought.map_or(now, |at| now.min(at + ON_TIME).max(now.earlier_by(patience)));
-        (self.feed.inbox.open_until, self.feed.inbox.ticked_at) = (until, now);
+        let judged =
+            brought.map_or(now, |at| now.min(at + ON_TIME)).min(self.feed.backlog.slow.oldest());
+        self.feed.inbox.open_until = judged.max(now.earlier_by(patience));
     }
 
     /// Looks up a slice of the names that are due, and asks for those that we lack.
@@ -145,10 +142,11 @@ impl Gossip {
             let fingerprint = Fingerprint { prefix: prefixes[at], digest: sketcher.digest(index) };
             salt.shorten(fingerprint) == offers[at].id
         });
+        let mut lacking = Vec::from_iter(lacking.into_iter().map(|at| offers[at]));
+        lacking.retain(|offer| !self.common.inventory.has_just_confirmed((offer.id, salt)));
         let mut fetcher = self.downloads.fetcher(link, &mut self.common, cx);
         fetcher.note_sound_names(offers.len() - lacking.len());
         if !lacking.is_empty() {
-            let lacking = Vec::from_iter(lacking.into_iter().map(|at| offers[at]));
             fetcher.handle_offers(&lacking, source);
             self.common.stats.offers +=
                 if source == Source::Audit { lacking.len() as u64 } else { 0 };

@@ -49,6 +49,8 @@ use crate::{Budget, Direction};
 
 /// A backlog that is older than this shows that the node is behind.
 const LAG: Duration = Duration::from_millis(500);
+/// The relays that still offer everything to a builder which has its fellows.
+const BACKUPS: usize = 2;
 
 /// A node's place in the feed, for its operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +85,8 @@ pub(super) struct Feed {
     members: BTreeMap<LinkId, Member>,
     following: Following,
     backlog: Backlog,
+    /// The groups of packages that the last slice of that could take, and when it began.
+    last_slice: (usize, Moment),
     followers: Followers,
     sealing: Sealing,
     audits: Audits,
@@ -117,6 +121,7 @@ impl Feed {
             members: BTreeMap::new(),
             following: Following::new(name),
             backlog: Backlog::default(),
+            last_slice: (1, now),
             followers: Followers::new(is_builder, now),
             sealing: Sealing::new(now),
             audits: Audits::default(),
@@ -149,6 +154,11 @@ impl Feed {
     /// Whether batches wait for the main loop.
     pub(super) fn is_behind(&self, now: Moment) -> bool {
         now - self.backlog.fresh.oldest() > LAG
+    }
+
+    /// Whether so much has lately been passed on that its cost matters.
+    pub(super) fn is_heavy(&self, now: Moment) -> bool {
+        now < self.audits.heavy_until
     }
 
     /// Whether audits have lately shown more than one upstream to withhold.
@@ -308,21 +318,29 @@ impl Gossip {
         let former = std::mem::replace(fed_from, following.fed_from(floor_of(cx.pool), now));
         // An overload looks like each of those, and offers would add to it. The audits still cover us, also
         // from one upstream to the next.
-        if !self.downloads.is_behind(now) {
+        if !self.downloads.is_short_of_time(now) {
             *fed_from = if has_doubt { Magnitude::MAX } else { *fed_from };
-        } else if *fed_from == Magnitude::MAX && following.is_changing(now) {
+        } else if *fed_from == Magnitude::MAX && self.downloads.is_starved(now) {
             *fed_from = former;
         }
         if former != Magnitude::MAX && *fed_from == Magnitude::MAX {
             self.sync.resume_routine(now);
         }
+        let mut backups = 0;
         for (link, member) in members {
+            let mut fed_from = *fed_from;
+            // Every relay would name every transaction to a builder that has it already.
+            if self.downloads.has_fellows && self.common.neighbours[link].knows_feeds {
+                let is_backup = member.is_chosen && !followers.contains(*link) && backups < BACKUPS;
+                backups += usize::from(is_backup);
+                fed_from = if is_backup { Magnitude::MAX } else { Magnitude(0) };
+            }
             // Nobody follows a stranger.
             let may_follow_us =
                 *is_builder || self.common.neighbours[link].peer.direction == Direction::Inbound;
             let has_room = followers.has_room_for(member.is_chosen);
-            let hops = hops.filter(|_| may_follow_us && has_room && !following.is_lagging());
-            let standing = Standing { fed_from: *fed_from, hops };
+            let hops = hops.filter(|_| may_follow_us && has_room);
+            let standing = Standing { fed_from, hops };
             if std::mem::replace(&mut member.told, standing) != standing {
                 cx.outbox.send(*link, FeedMessage::Standing(standing));
             }

@@ -30,8 +30,8 @@ use crate::gossip::{Context, Gossip};
 const AT_ONCE: (u64, u64) = (24, 256);
 /// An offer is passed on until the feed has brought its package this long ago. Audits soon name it then.
 const ECHOES_FOR: Duration = Duration::from_secs(2);
-/// The most that are held for each reason. Any more are offered at once.
-const MAX_HELD: usize = 1 << 16;
+/// The most that are held for each reason, which is more than a node can fetch meanwhile. Any more are offered at once.
+const MAX_HELD: usize = 1 << 18;
 
 /// Why a transaction is left to the feeds for a while.
 #[derive(Clone, Copy)]
@@ -144,7 +144,7 @@ impl Gossip {
             self.send_once(&keys, cx);
         }
         // Every feed is late in an overload. Our own audits carry these on.
-        if is_left || is_found && self.downloads.is_behind(now) {
+        if is_left || is_found && self.downloads.is_short_of_time(now) {
             for (key, tx) in added(package, cx.pool) {
                 self.common.inventory.marks.set((key, tx), Way::Held, now);
             }
@@ -156,7 +156,11 @@ impl Gossip {
     /// Offers what the feeds were left to bring, if its way has failed. Says whether anything is still held.
     pub(in crate::gossip) fn release_held(&mut self, cx: &Context<'_>) -> bool {
         let (inventory, is_hurried) = (&mut self.common.inventory, self.downloads.is_hurried());
-        for held in &mut self.feed.outside.held {
+        // Most finds are only what this node had missed. If our root lacks one too, the way there is enough.
+        let upstream = self.feed.following.link().filter(|_| !is_hurried);
+        let all_but_upstream = upstream.map_or(0, |link| !self.common.neighbours[&link].bit);
+        for (why, held) in self.feed.outside.held.iter_mut().enumerate() {
+            let spared = if why == Hold::Found as usize { all_but_upstream } else { 0 };
             while let Some((_, key, parcel)) =
                 held.pop_front_if(|(until, ..)| is_hurried || *until <= cx.clock.now)
             {
@@ -166,11 +170,13 @@ impl Gossip {
                     None => inventory.marks.way(key, tx) == Some(Way::Held),
                 };
                 if let Some(tx) = cx.pool.tx(key).filter(has_failed) {
-                    self.announcer.press(key, tx, inventory);
+                    self.announcer.press(key, tx, inventory).known |= spared;
                 }
             }
         }
-        self.feed.outside.held.iter().any(|held| !held.is_empty())
+        let held = &mut self.feed.outside.held;
+        held.iter_mut().filter(|held| held.is_empty()).for_each(|held| held.shrink_to(64));
+        held.iter().any(|held| !held.is_empty())
     }
 
     fn may_go_at_once(&mut self, link: LinkId, now: Moment) -> bool {

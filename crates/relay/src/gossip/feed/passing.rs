@@ -11,6 +11,7 @@ use ferro_wire::gossip::{bytes_of, sat_per_kvb};
 use ferro_wire::{Fingerprint, LinkId, Moment};
 use smallvec::SmallVec;
 
+use super::audits::AUDITED_BY;
 use super::{Parting, budget, floor_of};
 use crate::Budget;
 use crate::gossip::marks::Way;
@@ -63,7 +64,7 @@ impl Gossip {
         verdicts: &[Verdict],
         cx: &mut Context<'_>,
     ) {
-        let bar = self.offered_below(link);
+        let bar = self.offered_below(link, cx.clock.now);
         for verdict in verdicts {
             let Outcome::Accepted(accepted) = &verdict.outcome else { continue };
             match verdict.token.and_then(|token| self.downloads.source_of(link, token)) {
@@ -144,9 +145,16 @@ impl Gossip {
         self.feed.sealing.is_overdue = false;
     }
 
-    /// What pays less than this must still be offered to some neighbour, other than the one that sent it.
-    pub(super) fn offered_below(&self, sender: LinkId) -> u64 {
-        let others = self.common.neighbours.iter().filter(|(link, _)| **link != sender);
+    /// What pays less than this must still be offered to some neighbour, other than the one that sent it. One such
+    /// neighbour has every transaction listed, so a starved relay leaves them to its audits if they know those.
+    pub(super) fn offered_below(&mut self, sender: LinkId, now: Moment) -> u64 {
+        let is_sparing = self.downloads.is_starved(now) && !self.downloads.is_besieged;
+        if is_sparing {
+            self.feed.audits.go_to_all_until = now + AUDITED_BY;
+        }
+        let is_spared = |link| is_sparing && self.feed.members.contains_key(link);
+        let others =
+            self.common.neighbours.iter().filter(|(link, _)| **link != sender && !is_spared(*link));
         others.map(|(_, neighbour)| neighbour.offered_below_sat_per_kvb).max().unwrap_or(0)
     }
 

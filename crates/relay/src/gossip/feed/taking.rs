@@ -16,6 +16,8 @@ use crate::intake::{self, Origin, SLICE_OPS};
 
 /// The upstream's packages that the intake may have at once. The rest keep their order in the backlog.
 const MAX_JUDGING: usize = 512;
+/// A slice that begins this soon after the last may be twice as large.
+const PROMPT: Duration = Duration::from_millis(100);
 /// The slow line waits this long for the rest of a batch, so that its signatures share a job.
 const GATHERING: Duration = Duration::from_millis(50);
 
@@ -51,8 +53,12 @@ impl Gossip {
 
     fn take_fresh(&mut self, link: LinkId, cx: &mut Context<'_>) {
         let (start_ops, disk) = (cx.pool.metered_ops(), DiskAllowance::new(cx.view));
-        let (bar, mut bytes) = (self.offered_below(link), 0);
-        for taken in 0..GROUP.0 * GROUP.1 {
+        let (bar, mut bytes) = (self.offered_below(link, cx.clock.now), 0);
+        // A window widens while the node is idle, so only the last slice shows what it can judge without a stall.
+        let (groups, at) = self.feed.last_slice;
+        let groups = if cx.clock.now - at < PROMPT { GROUP.1.min(2 * groups) } else { 1 };
+        self.feed.last_slice = (groups, cx.clock.now);
+        for taken in 0..GROUP.0 * groups {
             let fresh = &mut self.feed.backlog.fresh;
             if taken % GROUP.0 == 0 {
                 let coming = || fresh.packages().take(GROUP.0).flat_map(|txs| txs.iter().take(4));

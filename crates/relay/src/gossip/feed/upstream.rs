@@ -34,11 +34,11 @@ const WASTED_BYTES: u64 = 8 << 20;
 const STAMP_BYTES: u64 = 4 << 10;
 /// Audits still name what came before an upstream's time, or before a floor fell, for this long.
 const AUDITS_TRAIL: Duration = Duration::from_secs(8);
-/// A feed that says it trails by the first of these is offered to nobody. At the second it is left, if there is another.
+/// A feed that says it trails by the first of these is a last resort. At the second it is left, if there is a prompt one.
 const LAGGING: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
-/// A node that is short of time goes on this long without offers, from one upstream to the next. It also waits this long
-/// for one that is stale, since the fault may be its own.
-const CHANGE_OVER: Duration = Duration::from_secs(6);
+const LAGGING_HOPS: u8 = 64;
+/// A node that is short of time waits this long for a stale upstream, since the fault may be its own.
+const OVERLOADED_PATIENCE: Duration = Duration::from_secs(6);
 /// A second failed audit within this time is a siege, which lasts for half as long.
 const SIEGE: Duration = Duration::from_secs(60);
 /// For how long a peer with no strike is not asked again. Each strike makes that four times longer, up to this many.
@@ -48,8 +48,6 @@ pub(super) struct Following {
     /// This node's name in paths.
     name: u32,
     pub(super) upstream: Option<Upstream>,
-    /// When the last stamp came, of any upstream.
-    heard_at: Moment,
     /// Our former followers may still claim a feed until then, so only peers with at most these hops are asked.
     descendants: (Moment, u8),
     audit_failed_at: Option<Moment>,
@@ -82,8 +80,8 @@ pub(super) struct Upstream {
 
 impl Following {
     pub(super) fn new(name: u32) -> Self {
-        let (upstream, heard_at, descendants, audit_failed_at, besieged_until) = Default::default();
-        Self { name, upstream, heard_at, descendants, audit_failed_at, besieged_until }
+        let (upstream, descendants, audit_failed_at, besieged_until) = Default::default();
+        Self { name, upstream, descendants, audit_failed_at, besieged_until }
     }
 
     pub(super) fn link(&self) -> Option<LinkId> {
@@ -105,19 +103,10 @@ impl Following {
         Some(due_at.earlier_by(lag_of(stamp)))
     }
 
-    /// Whether a follower would be better off elsewhere.
-    pub(super) fn is_lagging(&self) -> bool {
-        self.upstream.as_ref().is_some_and(|upstream| upstream.lag.1 > LAGGING[0])
-    }
-
-    /// Whether we had a feed so lately that the next may be about to begin.
-    pub(super) fn is_changing(&self, now: Moment) -> bool {
-        now < self.heard_at + CHANGE_OVER
-    }
-
-    /// Our hops, if our stamps are fresh and their paths have room for this node.
+    /// Our hops, if our stamps are fresh and their paths have room for this node. A lag counts as many more.
     pub(super) fn hops_to_give(&self) -> Option<u8> {
-        self.hops().filter(|hops| usize::from(*hops) <= MAX_PATH && !self.is_stale())
+        let hops = self.hops().filter(|hops| usize::from(*hops) <= MAX_PATH && !self.is_stale())?;
+        Some(hops + if self.upstream.as_ref()?.lag.1 > LAGGING[0] { LAGGING_HOPS } else { 0 })
     }
 
     pub(super) fn remove_peer(&mut self, link: LinkId) {
@@ -214,7 +203,7 @@ impl Gossip {
         stamp: Option<Box<Stamp>>,
         cx: &mut Context<'_>,
     ) -> Result<(), &'static str> {
-        let Following { name, upstream, heard_at, .. } = &mut self.feed.following;
+        let Following { name, upstream, .. } = &mut self.feed.following;
         let now = cx.clock.now;
         let Some(upstream) = upstream else { return Ok(()) };
         if packages.iter().any(Package::is_empty) {
@@ -229,7 +218,6 @@ impl Gossip {
             self.feed.inbox.forget_audits(until + AUDITED_BY);
             self.common.stats.sheddings += 1;
         }
-        *heard_at = if stamp.is_some() { now } else { *heard_at };
         let parting = match stamp {
             Some(stamp) if !stamp.is_genuine(cx.roots.params) => return Err("a forged stamp"),
             Some(stamp) if stamp.path.contains(name) => Some(Parting::Stale),
@@ -253,8 +241,9 @@ impl Gossip {
         cx: &Context<'_>,
     ) -> Option<Parting> {
         let now = cx.clock.now;
-        let (has_other, is_behind) =
-            (self.best_candidate(now).is_some(), self.downloads.is_behind(now));
+        let (other, is_behind) = (self.best_candidate(now), self.downloads.is_short_of_time(now));
+        let hops = other.and_then(|link| self.feed.members[&link].standing.hops);
+        let has_prompt_other = hops.is_some_and(|hops| hops < LAGGING_HOPS);
         let brought_until = self.feed.following.brought_until().unwrap_or(now);
         let upstream = self.feed.following.upstream.as_mut()?;
         if late_by > STALL.0 && !upstream.is_stale {
@@ -265,8 +254,8 @@ impl Gossip {
         let was_brought = |key| Some(marks.way(key, cx.pool.tx(key)?).is_some_and(Way::is_brought));
         let judged_until = self.feed.backlog.judged_until().min(brought_until);
         let patience = match upstream.last {
-            Some(_) if !has_other => PATIENCE[1],
-            Some(_) if is_behind => CHANGE_OVER,
+            Some(_) if other.is_none() => PATIENCE[1],
+            Some(_) if is_behind => OVERLOADED_PATIENCE,
             Some(_) => PATIENCE[0],
             None => Duration::ZERO,
         };
@@ -274,14 +263,14 @@ impl Gossip {
             () if now >= upstream.fresh_until + patience => Parting::Stale,
             () if !cx.is_ready => Parting::Blameless,
             () if upstream.is_stale => return None,
-            () if upstream.lag.0 > LAGGING[1] && has_other && !is_behind => Parting::Late,
+            () if upstream.lag.0 > LAGGING[1] && has_prompt_other && !is_behind => Parting::Late,
             () => match upstream.misses.review(was_brought, judged_until)? {
                 Parting::Withholding if now < upstream.excused_until => Parting::Late,
                 parting => parting,
             },
         };
         // Audits bring what a late one has yet to, and cost less than offers.
-        (parting != Parting::Late || has_other).then_some(parting)
+        (parting != Parting::Late || has_prompt_other).then_some(parting)
     }
 
     /// Looks for what the backlog has shed, once there is time.

@@ -1,8 +1,10 @@
 //! What a relay with a feed is offered and fetches, whatever its neighbours do, and when it is short of time.
 
 use ferro_chain::Tx;
+use ferro_wire::LinkId;
 use ferro_wire::gossip::feed::FeedMessage;
 use ferro_wire::gossip::{GossipMessage, Magnitude, Offer, Package, Salt};
+use ferro_wire::peers::Features;
 
 use super::feeding::{Hostile, PUPPET, SETTLING_MS, is_fed, partings, say, settled, upstream};
 use super::mesh::Mesh;
@@ -105,8 +107,10 @@ fn an_upstream_that_is_behind_is_not_taken_to_withhold_and_a_starved_relay_waits
             hostile.mesh.say(stranger, 1, GossipMessage::Open(Salt(1)));
             say(&mut hostile.mesh, stranger, 1, FeedMessage::Follow(true));
         }
+        let first = Vec::from_iter((5_000..6_000).map(|coin| vec![payment(coin, 900)].into()));
+        hostile.beat(first, |_| {});
         hostile.mesh.members[2].timer_ms = timer_ms;
-        for round in 0..80 {
+        for round in 0..36 {
             let txs = Vec::from_iter((0..20).map(|at| payment(20 * round + at, 900)));
             txs.iter().for_each(|tx| hostile.mesh.submit(0, &[tx]));
             owed.extend(txs.into_iter().map(|tx| Package::from_iter([tx])));
@@ -136,4 +140,60 @@ fn what_a_block_has_overtaken_is_dropped_without_a_question() {
     hostile.beat(vec![txs.to_vec().into()], |_| {});
     let stats = stats(&hostile.mesh, 2);
     assert!(stats.refusals.is_empty() && stats.completions == 0, "{stats:?}");
+}
+
+/// Member 2 has dialled nobody, so it can have no feed.
+#[test]
+fn a_starved_relay_in_heavy_traffic_leaves_a_neighbour_without_a_feed_to_its_audits() {
+    for count in [10, 1_000] {
+        let mut mesh = settled(3, &[(1, 0), (1, 2)]);
+        (1..count).for_each(|coin| mesh.submit(0, &[&payment(coin, 900)]));
+        mesh.members[1].timer_ms = 150;
+        mesh.run_ms(PROMISED_MS);
+        mesh.submit(0, &[&payment(0, 900)]);
+        mesh.run_ms(2_000);
+        assert_eq!([1, 2].map(|at| mesh.holds(at, &[&payment(0, 900)])), [true, count == 10]);
+        mesh.run_ms(5_500);
+        assert!(mesh.holds(2, &[&payment(0, 900)]));
+    }
+}
+
+/// Member 9 follows the last builder, and has been dialled by none.
+#[test]
+fn a_builder_among_fellows_hears_from_relays_only_what_is_overdue_and_one_without_them_everything()
+{
+    for has_fellows in [true, false] {
+        let mut mesh = Mesh::with_builders(10, 9);
+        (mesh.features, mesh.has_receipts) = (Features::FEED, true);
+        mesh.link(9, 8);
+        (1..9).filter(|_| has_fellows).for_each(|fellow| mesh.link(fellow, 0));
+        mesh.run_ms(SETTLING_MS);
+        mesh.link(9, 0);
+        for puppet in PUPPET..PUPPET + 3 {
+            mesh.link(0, puppet);
+            mesh.say(puppet, 0, GossipMessage::Open(Salt(1)));
+            mesh.say(puppet, 0, announce(&[payment(puppet as u32, 900)]));
+        }
+        mesh.run_ms(SETTLING_MS);
+        assert_eq!(stats(&mesh, 0).hurried_ticks == 0, has_fellows, "late relays besiege it");
+        mesh.submit(8, &[&payment(0, 900)]);
+        mesh.run_ms(PROMISED_MS);
+        let relay = mesh.members[0].gossip.peer_stats(LinkId(9)).unwrap();
+        assert_eq!(relay.accepted + relay.needless + relay.sound_names == 0, has_fellows);
+        mesh.submit(9, &[&payment(1, 900)]);
+        mesh.run_ms(300);
+        assert!(mesh.holds(0, &[&payment(0, 900), &payment(1, 900)]));
+    }
+}
+
+/// Member 3 joins with an empty pool, between two feeds of the same builder.
+#[test]
+fn what_a_new_relay_finds_in_its_neighbours_pools_is_offered_only_to_its_upstream() {
+    let mut mesh = settled(4, &[(1, 0), (2, 0)]);
+    (0..200).for_each(|coin| mesh.submit(0, &[&payment(coin, 900)]));
+    mesh.run_ms(PROMISED_MS);
+    [1, 2].into_iter().for_each(|to| mesh.link(3, to));
+    mesh.run_ms(PROMISED_MS);
+    let other = if upstream(&mesh, 3) == Some(1) { 2 } else { 1 };
+    assert_eq!((mesh.members[3].pool.len(), stats(&mesh, other).offers), (200, 0));
 }
