@@ -223,7 +223,7 @@ impl Downloads {
     ) -> Vec<LinkId> {
         let now = cx.clock.now;
         self.has_fellows = self.finds_fellows(common, cx);
-        let needs_peers = !self.has_fellows && (cx.is_unanswered || !feed.is_fed());
+        let needs_peers = !self.has_fellows && (cx.is_unanswered || !feed.suffices());
         self.is_besieged = feed.is_besieged(now) || needs_peers && self.lacks_peers(common, now);
         self.review_time(late_by, feed, common, now);
         // The scheduler cannot cut one delivery short. So after a stall they are small, and grow slowly.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `upstream` | Chooses whom to follow, and leaves one that stalls, withholds or sends junk. |
 //! | `misses` | Tells an upstream that withholds from one that is only late. |
+//! | `share` | Says whether the feed brings nearly everything, so that the node does not need its other peers. |
 //! | `backlog` | Holds what batches have brought, with costly signatures in a line of their own. |
 //! | `taking` | Has the pool judge that, as fast as the node has time for. |
 //! | `followers` | Gives out this node's slots, and sends them batches. |
@@ -22,6 +23,7 @@ mod inbox;
 mod misses;
 mod outside;
 mod passing;
+mod share;
 mod taking;
 mod upstream;
 
@@ -42,6 +44,7 @@ use self::followers::Followers;
 use self::inbox::Inbox;
 use self::outside::Outside;
 use self::passing::Sealing;
+use self::share::Share;
 use self::upstream::Following;
 use super::wants::Source;
 use super::{Context, Gossip, MESSAGE_COST_BYTES, PassCause};
@@ -88,6 +91,7 @@ pub(super) struct Feed {
     /// The groups of packages that the last slice of that could take, and when it began.
     last_slice: (usize, Moment),
     followers: Followers,
+    share: Share,
     sealing: Sealing,
     audits: Audits,
     inbox: Inbox,
@@ -123,6 +127,7 @@ impl Feed {
             backlog: Backlog::default(),
             last_slice: (1, now),
             followers: Followers::new(is_builder, now),
+            share: Share::default(),
             sealing: Sealing::new(now),
             audits: Audits::default(),
             inbox: Inbox::default(),
@@ -154,6 +159,11 @@ impl Feed {
     /// Whether batches wait for the main loop.
     pub(super) fn is_behind(&self, now: Moment) -> bool {
         now - self.backlog.fresh.oldest() > LAG
+    }
+
+    /// Whether it has lately brought nearly all that the pool has taken.
+    pub(super) fn suffices(&self) -> bool {
+        self.share.suffices()
     }
 
     /// Whether so much has lately been passed on that its cost matters.
@@ -271,6 +281,7 @@ impl Gossip {
     /// Does what is due, at a tick that may itself be late. Returns when it next wants one.
     pub(super) fn tick_feed(&mut self, late_by: Duration, cx: &mut Context<'_>) -> Moment {
         self.review_inbox(cx.clock.now);
+        self.feed.share.review(self.common.stats.accepted, cx.clock.now);
         if !self.feed.is_on || self.feed.members.is_empty() && !self.feed.is_fed() {
             self.feed.sealing.skip_to(self.announcer.listed());
             return Moment::NEVER;
@@ -311,9 +322,10 @@ impl Gossip {
 
     fn tell_standing(&mut self, cx: &mut Context<'_>) {
         let (hops, now) = (self.own_hops(cx), cx.clock.now);
+        let needs_peers = cx.roots.lacks_receipts || !self.feed.suffices();
         let Feed { members, following, followers, fed_from, is_builder, .. } = &mut self.feed;
         let is_besieged =
-            now < following.besieged_until || self.downloads.is_besieged && cx.roots.lacks_receipts;
+            now < following.besieged_until || self.downloads.is_besieged && needs_peers;
         let has_doubt = following.is_stale() || is_besieged || cx.roots.is_cut_off;
         let former = std::mem::replace(fed_from, following.fed_from(floor_of(cx.pool), now));
         // An overload looks like each of those, and offers would add to it. The audits still cover us, also

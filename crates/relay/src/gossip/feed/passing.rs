@@ -176,6 +176,7 @@ impl Gossip {
             return neighbour.stats.wasted_bytes += bytes_of(txs);
         }
         let bit = neighbour.bit;
+        self.feed.share.note_brought(keys.len());
         if let Some(upstream) = self.feed.following.upstream.as_mut().filter(|it| it.link == link) {
             upstream.misses.note_brought(cx.pool.costly_signatures(txs) > 0, is_new);
         }
