@@ -51,6 +51,26 @@ These are simulated, with one run each. The operator has 100 Mbit/s, and is give
 **So a starved builder's other rescues now wait while it takes a herd.** We did not trace where. Those that come on a courier's main link are judged among the repairs, which the herd used to be behind.
 The old sender was not run in that trouble.
 
+## On one machine
+
+    ferro bench --herd 15000 --nodes 44 --builders 40 --rate 100 --blocks 1 --block-interval 12
+
+| Seeds 9401 to 9403 alternately, on 32 quiet cores | The closes' p99, s | Their median | Their acknowledgements' p99 |
+|---|---|---|---|
+| f7429a71, with warm coins | 5.86, 4.57, 4.97 | 2.95, 2.46, 2.87 | 5.55, 4.23, 4.66 |
+| d86ee3c7, with cold ones | 5.27, 5.16, 5.48 | 4.40, 3.87, 4.52 | 4.12, 4.72, 4.22 |
+
+**That misses the aim of 4 s, and is no better than the release. The median is worse.** None was late. All 44 nodes share those cores, so [their signatures and verdicts](starved-operators.md#the-roofline) need 2.9 s, and starve the operator.
+
+The hostile benchmark passed all three seeds at d86ee3c7. The release was not run beside it.
+
+| The worst p99, s | By courier | By gossip alone | By `sendrawtransaction` |
+|---|---|---|---|
+| All classes | 0.60, 1.22, 0.87 | 1.36, 1.26, 0.67 | **5.43, 5.28**, 1.97 |
+| The aim | 0.35 | 0.5 | 1 |
+
+The courier's worst was always `reorg` or `revived`. In two runs, both had a rescue by `sendrawtransaction` that took 4.9 to 5.4 s. In the third, one of the storm's took 4.7. That looks like the retry at 4.5 s, and is not traced.
+
 ## On many machines
 
 The rehearsal at aa90ade1 had rules 1 to 4, with 52 relays on each host. **The herd still failed**, with 10,812 late, for two reasons that passing on cannot cure.
