@@ -32,7 +32,7 @@ The census has the exit, but no attack, no block and no feed. The storm is the m
 | Gossip's fetches and pool sync | 189; 155 | 154; 168 | 535; 669 |
 | The feed; blocks | | | 0; 4,360 and 39; 1,276 |
 
-**Two fifths of what came in the storm was an echo.** The ladder's hidden pin is submitted at all 40 builders, five times a second, and is outbid at once. Each builder saved it, and offered it to its 39 fellows in every round until the next block.
+**About a third of what came in the storm was an echo**, by the bold rows of delivery. The ladder's hidden pin is submitted at all 40 builders, five times a second, and is outbid at once. Each builder saved it, and offered it to its 39 fellows in every round until the next block.
 Those paused its links for the waste, so it tried carriers too. No census had a client at a builder, and we had guessed at the bump loops. Hence:
 
 5. **One of many builders sends nothing again while a rival keeps it out of its own pool.** Gossip shows its fellows that rival.

@@ -13,7 +13,7 @@ With six builders of 40 capped at 20 Mbit/s for 15 s, rescues took up to 9 s and
 
 ## Cause
 
-A builder received 51 Mbit/s, and the shaper's short queue dropped packets. Two fifths of that were its fellows' own outbid packages, offered again in every round. It also went on sending its feed, and fetching as much as ever.
+A builder received 51 Mbit/s, and the shaper's short queue dropped packets. About a third of that was its fellows' own outbid packages, offered again in every round. It also went on sending its feed, and fetching as much as ever.
 
 ## Fix
 
