@@ -50,6 +50,9 @@ Those paused its links for the waste, so it tried carriers too. No census had a 
 
 The last three are of `--builders 10 --relays 5 --rate 1000 --exits 80 --mbit 4`, where the builder had been receiving 5. The cap is a third of that run. At 5 Mbit/s the p99s were 0.30, 0.29 and 0.96 s. Rule 6 has only its unit tests.
 
+**Two later runs at 4 Mbit/s failed**, with 25 late payments and with one. In both the host was full, and a save took up to 11 s, so their times mean little. But in the first the narrow builder lost up to 28% of its packets, and passed on 0.4 to 1.7 MB/s of rescues.
+We infer that a relay without a courier used it as a carrier. So it now has a 64th of its budget for passing on. The second run had that rule, did not need it, and met a block during the cap.
+
 **Rules 1 to 4 alone did not save the next rehearsal**, whose p99 by courier was 5.4 s. All six noticed the cap, but the echo and the names took the whole of it. And their windows were shared among 126 links, so a fellow had 2 kB, and they fetched 30 kB a second. Now only fellows share it.
 
 ## What failed

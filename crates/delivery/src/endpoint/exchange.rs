@@ -29,7 +29,9 @@ const PASSED_NAME_OPS: u64 = 8;
 /// The parcels that are passed on, in bytes a second and at once: this much of packages, and as much of
 /// payments. It bounds what a bump loop makes us send. The rest are left to their senders and to gossip.
 const PASSED_BYTES: (u64, u64) = (4 << 20, 16 << 20);
-/// The same for parcels that were outbid, or come again. Nobody has paid for those, so this is all the free relay that there is.
+/// A narrow builder passes on so many times less. A neighbour that uses it as a carrier has two others.
+const NARROW_COST: u64 = 64;
+/// As the first, for parcels that were outbid, or come again. Nobody has paid for those, so this is all the free relay that there is.
 const UNPAID_BYTES: (u64, u64) = (64 << 10, 256 << 10);
 /// What the others are sent of strangers' unpaid requests, questions included, before busy links are left out.
 const STRANGERS_BYTES: (u64, u64) = (32 << 10, 256 << 10);
@@ -248,12 +250,13 @@ impl Exchange {
             };
             let (is_left, body) = (!txs.is_empty(), Body::Parcel(*id, txs));
             let bytes = request_bytes(&body);
+            let cost = bytes * if self.mesh.is_narrow { NARROW_COST } else { 1 };
             // A large parcel that is sent again goes to as many as the budget covers, and spreads from those by gossip.
-            let is_covered = is_for_others || budget.left(cx.now) >= shares.len() as u64 * bytes;
+            let is_covered = is_for_others || budget.left(cx.now) >= shares.len() as u64 * cost;
             let (may_pass, mut wanted) = (is_left && is_covered && bytes <= MAX_REQUEST_BYTES, 0);
             for (share, _) in shares.into_iter().filter(|_| may_pass) {
-                if budget.left(cx.now) >= bytes.min(UNPAID_BYTES.1) {
-                    budget.spend(bytes, cx.now);
+                if budget.left(cx.now) >= cost.min(UNPAID_BYTES.1) {
+                    budget.spend(cost, cx.now);
                     wanted |= share;
                 }
             }
