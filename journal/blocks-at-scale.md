@@ -40,6 +40,8 @@ It had seven hosts of 52 relays at aa90ade1, with the first four changes. **Its 
 | After the cut, two builders each needed 3.4 s for the ids, with a timeout. One had four more for the body. | Probably a crowded relay's link came back first. No record says whom they asked. | Once three other builders have a block, a builder asks no relay and waits for none. |
 | Six rushed blocks of 3,400 transactions waited 16 s in all for matching, at one relay. | Each had the whole pool read, one after another. | Blocks that wait together share one reading. |
 
+On one full core, with pools that kept up, these changed nothing: blocks took 5 to 9 s with them and without, in one run in which no request timed out.
+
 Builders had a full block whole in half a second. Why they took 5 to 10 s more to switch in the reorganization was not traced.
 
 ## What each hop adds
