@@ -54,6 +54,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Batches](batches.md) | A call that rests on something outside the pool is looked at again when it is decided. Random batches are compared with single calls. |
 | [Remainders](remainders.md) | A bump ends only what it beats, and the rest of the package is saved again as records of its own. Strangers' records stand apart. |
 | [A ledger of facts](ledger.md) | One pure function will derive every ending. So far it is the tests' oracle, and needed two more rules. |
+| [Removals of armed records](removals.md) | Only the removal is stored, and each member works out which rows and firings it ends. |
 | [A record can be `unknown`](unknown-state.md) | A node that lacks an ancestor says so, and keeps nothing that only helped it guess. |
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
 | [Watching and arming](watching.md) | Both are rows of one compact table. Each member finds spends for itself, a cursor is a block and a serial, and firing is a move. |

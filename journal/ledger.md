@@ -1,6 +1,6 @@
 # A ledger of facts
 
-**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** Two of seven stages are built. The second is [one stamp for every call](one-stamp.md). The first is the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
+**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** Two of seven stages are built, and [half of the fourth](removals.md). The second is [one stamp for every call](one-stamp.md). The first is the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
 
 ## The problem
 
@@ -63,20 +63,23 @@ It reads a store's records and rows as facts, without their flags. A wanted reco
 | [An abandoned record hides a beaten ancestor](bugs/abandoned-record-hides-a-beaten-ancestor.md) | A bug of the node, fixed. It was the cause of those 16. |
 | [A rival makes a wanted parent beaten](bugs/rival-makes-a-wanted-parent-beaten.md) | A bug of the node, fixed but for [one form](bugs/rival-makes-an-abandoned-parent-beaten.md). It took 90,000 steps of fresh seeds. |
 | [A repeat after a loss ends a restored bump](bugs/repeat-after-a-loss-ends-a-restored-bump.md) | A bug of the node, fixed by judging those endings again. |
-| Under a wrong clock, a disarming can have a lower stamp than the firing before it | Cured by stage 2. But a record keeps only its last firing, so until stage 4 the audit does not ask whether it was disarmed. |
+| Under a wrong clock, a disarming can have a lower stamp than the firing before it | Cured by stage 2. The audit still reads only a record's last firing, so it does not ask whether that was disarmed. |
 | Two bumps of one record can have the same stamp | Cured by stage 2. |
 | A group's lost entries come before the resumed group's, whatever the stamps | The node is right, and its stamps are not. One story runs without it. |
 | A restore raises stamps, so that a call seems to repeat itself | Cured by stage 2. |
 | A fired record stays beside the row of its next arming | The ledger would have one awake call. Both come to the same. |
 
-`RESTORE_SEEDS=10000..14000`, one seed to a process, had 14 failures before stage 2 and 9 after it. With the fix for repeats and a stricter model it has 6. Stage 5 should settle them:
+`RESTORE_SEEDS=10000..14000`, one seed to a process, had 14 failures before stage 2 and 9 after it. With the fix for repeats and a stricter model it had 6, of which 2 are left:
 
-| Seeds | What disagrees |
-|---|---|
-| 10343, 13642 | A package is armed and then submitted after a loss. The node takes that for a repeat of a call from before the loss, and keeps a ladder or justice that the model or the audit would end. |
-| 11254 | A firing takes over the first call of an abandoned copy, so the audit reads a repeat as a first call. It is the only one that passed before, since the record that it rightly revives had stayed ended. |
-| 11233 | A restored disarming ends a firing, and is not stored since a later one is. The audit sees no cause. |
-| 11992, 13601 | The audit and the node differ on a remainder. Neither is traced. |
+| Seed | Cause | State |
+|---|---|---|
+| 11233 | A restored disarming ended a firing, and the audit saw no cause. | It passes since [removals are worked out](removals.md). |
+| 11254, 13642 | [A firing hides a first submission](bugs/firing-hides-a-first-submission.md). | Fixed |
+| 10343 | The model forgot the first call of a superseded package once that was armed and had fired. By the specification it is still a repeat. | The model is corrected. |
+| 11992 | [A restore leaves a carried parent](bugs/restore-leaves-a-carried-parent.md). | Open |
+| 13601 | A submission repeats a fired arming, and the audit reads that arming's stamp as an earlier submission. The node is right. | It still fails. The ledger needs a rule for such a repeat, which it would date from the arming. |
+
+Of the fresh seeds `20000..24000`, six failed before these changes, and five of those still do. 21539 is that open bug. 21844, 21853, 22717 and 23617 are [another](bugs/repeat-outlasts-its-first-calls-end.md). In each of the five, something stays saved that should have ended.
 
 The last five rows of the first table are the work of stages 2 and 4, and no new rules. The lost entries show that a ceiling beside each member's key is not enough: a resumed group never saw the stamps that it lost. That becomes part of the limit on wrong clocks.
 
@@ -135,11 +138,20 @@ Each lands alone, passes every case, and leaves less code than it found. Run the
 | Stage | Needs | What to do | What goes |
 |---|---|---|---|
 | 3. Call ids | The format | A retry that finds its id succeeds. Any other call is void if it has not seen an acknowledged call among its kin. | `Lateness`, `knew_arming_of`, `awaits_first_call`, `is_in_doubt` |
-| 4. Armed records are facts | 2 | A firing writes a few dozen bytes, and moves the call from the small index to the catalog. | `disarming`, `misfirings`, `member/firings`, the fired copies |
+| 4. Armed records are facts | 2 | A firing writes a few dozen bytes, and moves the call from the small index to the catalog. | The fired copies. `disarming`, `misfirings` and `member/firings` have gone. |
 | 5. Endings are derived | 2 | Every way in calls `Ledger::add`. The catalog has an entry for each part, and standings are cached with the last serial that they cover. Keep `telling_coins`, or a loop of bumps is quadratic. | `Survey`, `supersede`, `remainder`, `survivors`, `beaten`, `calls/salvage`, and the audit |
 | 6. The outbox | 3, 5 | A parked call is a command that goes to the leader's ordinary judge. | `rule`, `rule_own` |
 | 7. The specification | 4, 5 | Sections 4 and 5 shrink to under 2,700 words. | |
 
-Stages 3 to 7 are not begun. The directory is `ferro data 3` by now, but its records are still of version 7, with three more tags. For stage 3, an id must outlast a change of leader, so it has to be in the log's entries and in the records, and that is a change of format.
+The directory is `ferro data 3` by now, but its records are still of version 7, with more tags. Stages 3, 5, 6 and the rest of 4 were weighed against the code, and not built. This is by reading:
+
+| Stage | Why it cannot land alone with less code |
+|---|---|
+| 3 | An id tells a retry from a repeat, which is about 30 lines of `Lateness`. But two calls that were parked must still not void each other, so the leader must go on knowing which are acknowledged. And `Ferro-Route` is documented without an id, so the old rule would stay beside the new. |
+| The rest of 4 | Climbs, endings and burials name a record by its serial in the log. A row that woke in place would need one, which is what its copy is. Released directories have those copies, so their code stays. |
+| 5 | A member of f7429a71 applies only the endings and remainders that an entry spells out. So a leader must write those until its group is upgraded, or hold every bump back until then. Released remainders stay as records, with all that finds their wholes. And since causes are forgotten, a standing must be stored in any case. The new code would come beside the old, and little could go. |
+| 6 | It needs 3 and 5. |
+
+So the order of the stages was a wrong guess. What would let code go is one conversion: a start, a restore and a group's upgrade turn every old record into facts, and the group logs nothing meanwhile. Stages 4 to 6 are then one change, which needs all the cases and an independent attack before it lands.
 
 The budget is 7,150 lines in place of 11,449. Users will notice four things. A merge from an unrelated store goes by stamps. A wrong clock can misorder a call that is made before a restore, if the key's directory was lost too. A stamp can be ahead of the clock, so no timer may read one. And a remainder is exported as its whole call.

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-731 of 754 are fixed, and 13 are physical limits.
+732 of 757 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -16,6 +16,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If a leader fails just as it fires a close from a slot, a successor that lacks the last block acknowledges a higher `sequence`, although the old state is public. Revoke no state within a few blocks of its locktime. ([Details](trailing-leader-takes-the-state-after-a-public-one.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
+- If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
+- If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
@@ -578,6 +580,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [electrum-agrees-on-version-1-5](electrum-agrees-on-version-1-5.md) | 3 | wrong answer | fixed |
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | fixed |
 | [emptied-source-counts-as-a-refill](emptied-source-counts-as-a-refill.md) | 3 | wrong answer | fixed |
+| [firing-hides-a-first-submission](firing-hides-a-first-submission.md) | 3 | wrong answer | fixed |
 | [first-refusal-skips-the-minimum](first-refusal-skips-the-minimum.md) | 3 | wrong answer | **open** |
 | [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | limit |
 | [gateway-denies-its-builder-while-that-is-down](gateway-denies-its-builder-while-that-is-down.md) | 3 | wrong answer | fixed |
@@ -613,7 +616,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rejoined-member-has-the-last-word](rejoined-member-has-the-last-word.md) | 3 | wrong answer | fixed |
 | [reorganization-hides-a-broadcast-at-a-full-relay](reorganization-hides-a-broadcast-at-a-full-relay.md) | 3 | wrong answer | fixed |
 | [repeat-lowers-a-stamp](repeat-lowers-a-stamp.md) | 3 | wrong answer | fixed |
+| [repeat-outlasts-its-first-calls-end](repeat-outlasts-its-first-calls-end.md) | 3 | wrong answer | **open** |
 | [restart-makes-a-saved-parent-unknown](restart-makes-a-saved-parent-unknown.md) | 3 | wrong answer | fixed |
+| [restore-leaves-a-carried-parent](restore-leaves-a-carried-parent.md) | 3 | wrong answer | **open** |
 | [returned-builder-is-not-counted](returned-builder-is-not-counted.md) | 3 | wrong answer | fixed |
 | [script-that-is-a-point-cannot-be-spent](script-that-is-a-point-cannot-be-spent.md) | 3 | wrong answer | fixed |
 | [small-number-counts-as-an-empty-push](small-number-counts-as-an-empty-push.md) | 3 | wrong answer | fixed |

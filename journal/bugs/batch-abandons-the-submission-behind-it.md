@@ -17,7 +17,7 @@ The abandonment went to the table of armed rows first, and had no place in the l
 
 ## Fix
 
-The calls behind such an abandonment in its batch wait in `crates/saved/src/disarming.rs` until its tombstone is in the line. If it must be sent again, they are halted.
+The calls behind such an abandonment in its batch waited until its tombstone was in the line. It now [takes its place there first](../removals.md).
 
 Making every abandonment a barrier in the RPC server passed the case too. It was not taken, since a batch that abandons and submits ordinary packages in turn would then need a sync for each call.
 

@@ -109,6 +109,7 @@ impl Context<'_> {
         if self.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
             record.repeated_at = Timestamp(0);
             (record.memo, record.fees_sat) = Default::default();
+            record.fuse.iter_mut().for_each(|fuse| fuse.fired_at = Timestamp(0));
         }
     }
 

@@ -26,7 +26,7 @@
 //! | `schedule` | The background work, a slice at a time. |
 //! | `calls` | Submitting, abandoning and importing. |
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
-//! | `membership`, `divergence`, `watching`, `misfirings` | What a group's log tells its member, and what is asked of the watcher. |
+//! | `membership`, `divergence`, `watching` | What a group's log tells its member, and what is asked of the watcher. |
 //! | `audit` | Holds all those endings to the ledger's rules. Only tests have it. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
@@ -42,7 +42,6 @@ mod chain_status;
 mod checks;
 mod completeness;
 mod context;
-mod disarming;
 mod disk;
 mod divergence;
 mod ending;
@@ -60,7 +59,6 @@ mod log_requests;
 mod loss;
 mod membership;
 mod memo;
-mod misfirings;
 mod offer;
 mod output;
 mod outside;
@@ -121,7 +119,6 @@ pub use catalog::SavedStats;
 use checks::{Checks, Owner};
 pub use completeness::{Incomplete, Loss, StoreId};
 pub use context::Context;
-use disarming::Disarming;
 use disk::format::APPLIED_KEY;
 pub use disk::{MemorySaved, SavedReader};
 pub use ending::Ending;
@@ -137,7 +134,6 @@ pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
 pub use memo::{BadClaim, BadLabel, Claim, Deadline, Label, Memo};
-use misfirings::Misfirings;
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};
 pub use record::Submitter;
@@ -172,8 +168,6 @@ pub struct Saved {
     held_queries: HeldQuestions,
     held_events: HeldEvents,
     watcher: Watcher,
-    disarming: Disarming,
-    misfirings: Misfirings,
 }
 
 impl Saved {
@@ -213,7 +207,8 @@ impl Saved {
             loader::leave_group(&mut reconciler, chain)?;
             calls::salvage::end_again(&mut reconciler, chain)?;
         }
-        let (held_queries, held_events, disarming) = Default::default();
+        watcher.end_disarmed(&mut reconciler, chain)?;
+        let (held_queries, held_events) = Default::default();
         Ok(Self {
             reconciler,
             anteroom: Anteroom::new(seed),
@@ -222,8 +217,6 @@ impl Saved {
             held_queries,
             held_events,
             watcher,
-            disarming,
-            misfirings: Misfirings::default(),
         })
     }
 
@@ -232,7 +225,7 @@ impl Saved {
         &mut self,
         id: CallId,
         request: Request,
-        sequence: Sequence,
+        mut sequence: Sequence,
         cx: &mut Context<'_>,
     ) {
         if let Request::Import(import) = &request {
@@ -241,7 +234,13 @@ impl Saved {
         if sequence.submitter == Submitter::Stranger {
             return self.enter_as_stranger(id, request, sequence, cx);
         }
-        self.disarm_or_enter(id, (request, sequence), cx);
+        if let Request::Abandon(txid) = request {
+            match self.watcher.begin_abandonment(id, txid, &self.reconciler.records, cx.clock) {
+                Ok(armed) => sequence.armed = armed,
+                Err(error) => return self.calls.fail_at_once(id, &request, error),
+            }
+        }
+        self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx);
     }
 
     /// Saves an ancestor that the next imports will need.
@@ -270,6 +269,7 @@ impl Saved {
         } else if is_awaited {
             self.calls.handle_written(id, result, &mut self.reconciler, cx);
         }
+        _ = self.watcher.end_disarmed(&mut self.reconciler, cx.chain);
     }
 
     /// Wakes the records and watches that a change of the pool bears on.
@@ -345,9 +345,7 @@ impl Saved {
         if cx.log.is_some() {
             self.calls.handle_timeout(&mut self.reconciler, cx);
         }
-        self.advance_disarming(cx);
         self.advance_anteroom(cx);
-        self.end_misfirings(cx);
         self.watcher.handle_timeout(&mut self.calls, &mut self.reconciler, cx);
         self.reconciler.records.store.start_background_writes(cx.clock.now);
         self.schedule.run_slice(&mut self.reconciler, cx);
@@ -363,9 +361,7 @@ impl Saved {
         let writes_at =
             self.reconciler.records.store.poll_timeout().min(self.held_queries.poll_timeout());
         let writes_at = writes_at.min(self.held_events.poll_timeout());
-        let writes_at =
-            writes_at.min(self.watcher.poll_timeout(is_ready)).min(self.disarming.poll_timeout());
-        let writes_at = writes_at.min(self.misfirings.poll_timeout());
+        let writes_at = writes_at.min(self.watcher.poll_timeout(is_ready));
         let writes_at = writes_at.min(self.anteroom.poll_timeout());
         writes_at.min(self.calls.poll_timeout(&self.reconciler)).min(self.schedule.poll_timeout(
             &self.reconciler,
@@ -395,10 +391,9 @@ impl Saved {
         self.watcher.drain_events(&self.reconciler.records).map(Output::Event).for_each(&mut push);
         std::iter::from_fn(|| self.calls.poll_reply())
             .inspect(|(id, _)| self.anteroom.handle_reply(*id))
-            .chain(self.watcher.drain_replies())
-            .filter_map(|reply| self.misfirings.pass_on(self.disarming.pass_on(reply)?))
+            .filter_map(|reply| self.watcher.pass_on(reply, &self.reconciler.records))
             .for_each(|(id, reply)| push(Output::Reply(id, reply)));
-        self.misfirings.drain_replies().for_each(|(id, reply)| push(Output::Reply(id, reply)));
+        self.watcher.drain_replies().for_each(|(id, reply)| push(Output::Reply(id, reply)));
     }
 
     /// The next thing that gossip or delivery is to do.

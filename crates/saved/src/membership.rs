@@ -78,6 +78,8 @@ impl Saved {
             cx,
         )?;
         self.watcher.handle_applied(index, entry);
+        // If that fails, the next entry waits for it.
+        _ = self.watcher.end_disarmed(&mut self.reconciler, cx.chain);
         Ok(())
     }
 
@@ -104,12 +106,7 @@ impl Saved {
     /// Takes what another member has sent beside the log.
     pub fn handle_note(&mut self, from: NodeId, note: &[u8], cx: &mut Context<'_>) {
         if !self.watcher.handle_note(note) {
-            // A member that is behind may have fired what it does not yet know to be abandoned.
-            let (watcher, last) = (&self.watcher, self.watcher.last_abandonment());
-            let is_behind = last > 0 && cx.log.iter().any(|log| log.behind(last).contains(&from));
-            let may_adopt = |record: &Record, store: &Store| {
-                !is_behind || record.fuse.is_none() || watcher.has_row_of(record, store)
-            };
+            let may_adopt = |record: &Record, store: &Store| self.watcher.may_adopt(record, store);
             self.calls.handle_note((from, note), may_adopt, &mut self.reconciler, cx);
         }
     }
@@ -135,7 +132,7 @@ impl Saved {
             let piece = piece.strip_prefix(PACKAGES_FOLLOW).unwrap_or_default();
             self.calls.apply_piece(piece, &mut self.reconciler, cx)?;
         }
-        Ok(())
+        self.watcher.end_disarmed(&mut self.reconciler, cx.chain)
     }
 
     /// The last piece has come.
@@ -147,6 +144,7 @@ impl Saved {
     /// Returns whether an entry or a piece is the watcher's.
     fn give_to_watcher(&mut self, bytes: &[u8], cx: &Context<'_>) -> Result<bool, StorageError> {
         let applied = self.watcher.apply(bytes, &mut self.reconciler.records.store, cx.chain);
-        applied.transpose()?.map_or(Ok(false), |()| self.end_late_firings().map(|()| true))
+        let is_watchers = applied.transpose()?.is_some();
+        self.watcher.end_disarmed(&mut self.reconciler, cx.chain).map(|()| is_watchers)
     }
 }

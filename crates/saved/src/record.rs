@@ -134,7 +134,7 @@ pub struct Premise {
 }
 
 /// An armed package or ladder, as it fires or would.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Fired {
     /// The package, or the ladder's parents.
     pub txs: Vec<Tx>,
@@ -148,11 +148,24 @@ pub(crate) struct Fired {
     pub index: u64,
 }
 
+/// The armed rows that an abandonment names, as they were when it arrived.
+#[derive(Clone, Debug, Default)]
+pub struct ArmedRows {
+    pub(crate) fired: Vec<Fired>,
+    /// That of one of them.
+    pub(crate) premise: Option<Premise>,
+    /// If another is on its way into the table, the least index that it can get.
+    pub(crate) pending_index: Option<u64>,
+}
+
 /// What a record keeps of its arming.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Fuse {
     /// The record's own timestamp is that of its firing, since it has outlasted the calls in between.
     pub(super) armed_at: Timestamp,
+    /// When any copy of it first woke, which in a group is when the leader logged that. 0 if that is unknown, or if
+    /// it was awake from the start.
+    pub(super) fired_at: Timestamp,
     /// Whether it repeats a submission, which a pool has judged.
     pub(super) is_judged: bool,
     /// A ladder's deadline is this many blocks after the start.
@@ -294,7 +307,11 @@ impl Record {
     pub(super) fn repeat(&mut self, earlier: Option<&Self>) {
         self.repeats_since = earlier.map(Self::first_called_at).unwrap_or_default();
         self.repeated_at = match earlier {
-            Some(earlier) if earlier.repeats_since > Timestamp(0) => earlier.repeated_at,
+            Some(it)
+                if it.repeats_since > Timestamp(0) && (it.is_of_a_call() || it.is_remainder) =>
+            {
+                it.repeated_at
+            }
             Some(_) if self.fuse.is_none() => self.timestamp,
             _ => Timestamp(0),
         };
@@ -320,6 +337,20 @@ impl Record {
             _ => awaited.iter().all(spends_from),
         };
         takes_stake && self.is_of_a_call() && self.first_called_at() > armed.called_at()
+    }
+
+    /// Whether it was armed by this stamp, and had yet to fire. A firing that `is_unlogged` follows the whole log.
+    /// What a conflict has left of a record goes by that record.
+    pub(super) fn was_asleep_at(&self, stamp: Timestamp, is_unlogged: bool) -> bool {
+        let fuse = self.fuse.as_ref().filter(|fuse| !fuse.is_judged && self.whole.is_none());
+        fuse.is_some_and(|fuse| fuse.armed_at <= stamp && (is_unlogged || stamp < fuse.fired_at))
+    }
+
+    /// Takes note of a copy that was awake. Returns whether that had been for longer.
+    pub(super) fn wake_with(&mut self, copy: &Self) -> bool {
+        let at = copy.fuse.as_ref().map(|fuse| fuse.fired_at).unwrap_or_default();
+        let later = self.fuse.as_mut().filter(|fuse| fuse.fired_at > at);
+        later.map(|fuse| fuse.fired_at = at).is_some()
     }
 
     /// Whether it is the package of an armed row that has these txids and this stamp, or what is left of that.

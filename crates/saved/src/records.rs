@@ -4,7 +4,7 @@ use std::cell::{Cell, LazyCell};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ferro_chain::{Tx, Txid};
+use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
@@ -47,6 +47,8 @@ pub(super) struct Records {
     pub(super) made_without_calls: u64,
     /// What has been saved or kept out since the watcher last looked for the armed records that this ends or wakes.
     pub(super) just_saved: Vec<Arc<Record>>,
+    /// Those of the fired records that have been added since the watcher last looked for their tombstones.
+    pub(super) channels_to_check: BTreeSet<OutPoint>,
     /// Whether an event was left out since the node last asked, because its record could not be read.
     pub(super) has_untold: bool,
     /// See [`Saved::effort`](crate::Saved::effort).
@@ -69,6 +71,7 @@ impl Records {
             next_serial: Serial(0),
             made_without_calls: 0,
             just_saved: Vec::new(),
+            channels_to_check: BTreeSet::new(),
             has_untold: false,
             effort: Cell::new(0),
             growth_limit_bytes: (settings.quota_bytes / 2).max(MIN_ROOM_BYTES),

@@ -19,7 +19,14 @@ impl Records {
         copies.retain(|(slot, copy)| {
             self.is_repeatable(*slot, copy) && (is_parked || !self.catalog[*slot].is_in_doubt)
         });
-        record.repeat(copies.iter().map(|(_, it)| &**it).min_by_key(|it| it.first_called_at()));
+        let earlier = copies.iter().map(|(_, it)| &**it).min_by_key(|it| it.first_called_at());
+        record.repeat(earlier);
+        // A firing keeps the first call of an abandoned copy, which still tells of what that has ended.
+        if let Some(fuse) = earlier.and_then(|it| it.fuse.as_ref())
+            && self.is_abandoned_in(record, record.repeats_since..fuse.armed_at)
+        {
+            (record.repeats_since, record.repeated_at) = (fuse.armed_at, record.timestamp);
+        }
         Ok(())
     }
 

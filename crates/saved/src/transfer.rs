@@ -60,7 +60,8 @@ impl Import {
     pub fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let import = Self::read(bytes)?;
         let record = &import.body.record;
-        let leaves_room = record.timestamp.max(record.called_at()) <= Timestamp::MAX_IMPORTED;
+        let stamps = record.fuse.iter().flat_map(|fuse| [fuse.armed_at, fuse.fired_at]);
+        let leaves_room = stamps.fold(record.timestamp, Ord::max) <= Timestamp::MAX_IMPORTED;
         leaves_room.then_some(import).ok_or(WireError::Invalid("stamp"))
     }
 

@@ -20,10 +20,6 @@ impl Saved {
     /// Takes a call that watches, arms or ceases to.
     pub fn handle_watch(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
         self.reconciler.records.store.stamps.follow_import(change.highest_stamp());
-        self.misfirings.begin(id, &change);
-        if change.is_of_channel() {
-            self.disarming.begin(id, None, Sequence { routing, ..Sequence::default() });
-        }
         self.watcher.handle_call(id, change, routing);
     }
 
@@ -81,10 +77,6 @@ impl Saved {
     /// A page of the armed records.
     pub fn armed_page(&self, query: ArmedQuery) -> Result<ArmedPage, StorageError> {
         self.watcher.armed_page(query, &self.reconciler.records.store)
-    }
-
-    pub(super) fn may_be_armed(&self, txid: Txid) -> bool {
-        self.watcher.may_hold(txid, &self.reconciler.records.store)
     }
 
     /// That of the latest armed record that holds `txid`, unless the `ordinary` one is the same package, or a wallet's

@@ -15,7 +15,7 @@ use super::apply::{admit, apply, offer_added, revise_record_state};
 use super::draft::{PendingRecord, Then};
 use super::effects::{Save, remainders};
 use super::grounds::Grounds;
-use super::horizon::Horizon;
+use super::horizon::Sequencer;
 use super::line::Ticket;
 use super::pairing::Paired;
 use super::request::{ImportOutcome, Request};
@@ -72,7 +72,7 @@ impl Saving {
     /// Whether the other records are still as its draft found them.
     fn still_holds(
         &mut self,
-        horizon: &Horizon<'_>,
+        sequencer: &Sequencer,
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> bool {
@@ -81,6 +81,7 @@ impl Saving {
             return true;
         }
         let PendingRecord { body, record_state, relations, .. } = &self.draft;
+        let horizon = sequencer.horizon(&self.call.position, reconciler);
         let is_related_alike = match &self.call.request {
             Request::Import(import) => draft_import(Import::clone(import), reconciler, cx)
                 .is_ok_and(|now| {
@@ -183,7 +184,7 @@ impl Calls {
                 draft_import(*import, reconciler, cx)
             }
             (None, paired) => {
-                let horizon = self.sequencer.horizon(call.position, reconciler);
+                let horizon = self.sequencer.horizon(&call.position, reconciler);
                 PendingRecord::of(paired, &horizon, reconciler, cx)
             }
         };
@@ -191,7 +192,7 @@ impl Calls {
             Ok((write, draft, remainders, entries)) => {
                 let is_early = !self.line.is_first(ticket) || !remainders.is_empty();
                 for entry in &entries {
-                    self.sequencer.note_index(call.position, entry.index());
+                    self.sequencer.note_index(&call.position, entry.index());
                 }
                 let (revisions, made_before) = (0, reconciler.records.made_without_calls);
                 let saving =
@@ -232,8 +233,7 @@ impl Calls {
             return true;
         }
         // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
-        let horizon = self.sequencer.horizon(saving.call.position, reconciler);
-        let holds = match saving.still_holds(&horizon, reconciler, cx) {
+        let holds = match saving.still_holds(&self.sequencer, reconciler, cx) {
             true => self.has_same_grounds(&saving, reconciler, cx),
             false => Ok(false),
         };
@@ -286,7 +286,7 @@ impl Calls {
             return Ok(true);
         }
         let paired = self.pair_and_verify(call, reconciler, cx)?;
-        let horizon = self.sequencer.horizon(call.position, reconciler);
+        let horizon = self.sequencer.horizon(&call.position, reconciler);
         let now = PendingRecord::of(paired, &horizon, reconciler, cx);
         Ok(now.is_ok_and(|now| Grounds::of(draft).hold_in(&Grounds::of(&now))))
     }
@@ -421,8 +421,9 @@ fn draft_import(
 }
 
 /// A stranger could use up the room that a full disk has for those.
-fn is_ending(draft: &PendingRecord) -> bool {
-    draft.body.record.submitter == Submitter::Wallet && !draft.relations.ends.is_empty()
+fn is_ending(PendingRecord { body, relations, .. }: &PendingRecord) -> bool {
+    let ends_any = !relations.ends.is_empty() || body.record.premise.is_some();
+    body.record.submitter == Submitter::Wallet && ends_any
 }
 
 /// Each key is deleted twice, which tells a salvage that no later copy can have been lost.

@@ -248,7 +248,8 @@ impl PendingRecord {
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
-        if latest(reconciler, txid, cx)?.is_none() && !origin.horizon.needs_tombstone() {
+        let needs_tombstone = origin.horizon.needs_tombstone(txid, reconciler, cx)?;
+        if latest(reconciler, txid, cx)?.is_none() && !needs_tombstone {
             return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
         }
         let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };

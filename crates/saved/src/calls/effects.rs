@@ -1,6 +1,7 @@
 //! What a call comes to once it is judged: records to save, and records to end.
 
 use super::draft::{PendingRecord, Then};
+use super::order::is_later_than;
 use super::relations::Handle;
 use super::revival::revived;
 use super::survey::Survey;
@@ -80,8 +81,9 @@ fn save_parts(
 ) -> Result<(), StorageError> {
     let catalog = &reconciler.records.catalog;
     while let Some(part) = parts.pop() {
-        let own = Entry::new(Serial(0), &part.record, 0).recency();
-        let survey = Survey::of(&part.record, &|entry| entry.recency() > own, reconciler, cx)?;
+        let own = Entry::new(Serial(0), &part.record, 0);
+        let is_later = |it: &Entry| is_later_than(it, (&part.record, &own), &reconciler.records);
+        let survey = Survey::of(&part.record, &is_later, reconciler, cx)?;
         if survey.copy.is_some_and(|copy| catalog[copy].is_wanted())
             || saves.iter().any(|other| other.body.record.is_same(&part.record))
         {

@@ -3,6 +3,7 @@
 //! Its wallet was told long ago that it is saved, so no pool, quota or leader has a say. It is offered at once,
 //! and written in the background. In a group each member parks it, and the leader adopts one of those.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use ferro_chain::{OutPoint, Tx, Txid};
@@ -13,7 +14,8 @@ use super::Calls;
 use super::apply::add;
 use super::draft::{ancestors_kept_out, body_of, imported_progress, settled_state};
 use super::effects::Save;
-use super::import::{slot_of_kin, take_over};
+use super::import::take_over;
+use super::order::{is_later_than, kin};
 use super::relations::{Handle, spenders, value_now};
 use super::survey::Survey;
 use super::witnesses::keep_best;
@@ -22,7 +24,7 @@ use crate::ancestors::{find_tx, missing_from};
 use crate::catalog::Entry;
 use crate::chain_status::{Outlook, RungOutlook};
 use crate::context::Context;
-use crate::disk::format::{Body, RecordState};
+use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reached::Reached;
@@ -75,7 +77,8 @@ impl Calls {
         let ends = |call: &Record| {
             // A package that ends another pays more than that, but a ladder's first rung need not.
             (armed.kind() == RecordKind::Ladder || call.kind() == RecordKind::Ladder)
-                && fired.yields_to(call, u64::MAX, records)
+                && !fired.was_missed_by(call, u64::MAX, records)
+                && call.may_end_armed(&armed, &fired.fuse.awaited)
                 && supersedes(call, &armed, value_sat)
         };
         let coins = armed.submitted_txs().flat_map(Tx::outpoints);
@@ -130,6 +133,7 @@ impl Fired {
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Vec<Body>, StorageError> {
+        self.fuse.fired_at = timestamp;
         // Whoever arms it again after it has fired means the same count.
         if self.fuse.awaited.is_empty()
             && let Some((_, held)) = reconciler.records.repeat_of(&self.record(timestamp, 0))?
@@ -165,13 +169,21 @@ impl Fired {
         let records = &reconciler.records;
         let (mut first_ending, mut open, mut left) = (None, vec![body], Vec::new());
         while let Some(body) = open.pop() {
-            let copies = records.copies_of(&body.record)?;
-            let is_later = |entry: &Entry| match copies
-                .iter()
-                .find(|(slot, _)| records.catalog[*slot].serial == entry.serial)
-            {
-                Some((_, copy)) => copy.called_at() >= self.fuse.armed_at,
-                None => self.may_be_ended_by(entry, records),
+            // However early it fires, it has outlasted all that did not end it as it slept.
+            let own = LazyCell::new(|| Entry {
+                timestamp: Timestamp(u64::MAX),
+                ..Entry::new(Serial(0), &body.record, 0)
+            });
+            let is_held_up = |entry: &Entry| {
+                let call =
+                    || kin(entry, &body.record, records).filter(|it| !it.is_same(&body.record));
+                entry.kind != RecordKind::Abandonment
+                    && call().is_some_and(|call| self.was_missed_by(&call, entry.index(), records))
+            };
+            let is_later = |entry: &Entry| {
+                entry.timestamp >= self.fuse.armed_at
+                    && is_later_than(entry, (&body.record, &own), records)
+                    && !is_held_up(entry)
             };
             let survey = Survey::of(&body.record, &is_later, reconciler, cx)?;
             match survey.ending(&body, reconciler, cx)? {
@@ -185,25 +197,13 @@ impl Fired {
         Ok((first_ending, left))
     }
 
-    /// A bump that cannot be read is only a rival.
-    fn may_be_ended_by(&self, entry: &Entry, records: &Records) -> bool {
-        let is_bump = || {
-            let armed = self.record(self.fuse.armed_at, 0);
-            let later = records.get(slot_of_kin(entry, &armed, &records.catalog)?).ok()?;
-            Some(self.yields_to(&later, entry.index(), records))
-        };
-        entry.timestamp > self.fuse.armed_at
-            && (entry.kind == RecordKind::Abandonment || is_bump() == Some(true))
-    }
-
-    /// Whether the record of a call, which has this index, comes after its arming and takes its stake.
-    fn yields_to(&self, later: &Record, index: u64, records: &Records) -> bool {
-        // A call that was held up on its way is stamped when it arrives. None is late for an imported row.
-        let is_late = records.catalog.is_of_member()
+    /// Whether the call that has this index was sent before its arming. One that was held up on its way is stamped when
+    /// it arrives. None is late for an imported row.
+    fn was_missed_by(&self, call: &Record, index: u64, records: &Records) -> bool {
+        records.catalog.is_of_member()
             && self.fuse.call_index > 0
             && index > self.index
-            && later.after.is_some_and(|after| after < self.index);
-        !is_late && later.may_end_armed(&self.record(self.fuse.armed_at, 0), &self.fuse.awaited)
+            && call.after.is_some_and(|after| after < self.index)
     }
 
     fn bare_body(&self) -> Body {

@@ -7,17 +7,18 @@
 use std::cell::Cell;
 use std::collections::{BTreeSet, VecDeque};
 
-use ferro_chain::Tx;
+use ferro_chain::{Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
+use super::order::kin;
 use super::relations::{Handle, Relations};
 use super::stop::Stop;
 use super::survey::Survey;
 use crate::catalog::Entry;
 use crate::context::Context;
 use crate::reconciler::Reconciler;
-use crate::record::{Premise, Record, Terms};
+use crate::record::{ArmedRows, Fired, Record, Terms};
 use crate::records::Records;
 use crate::{BatchId, Reply, Routing, StorageError, Timestamp};
 
@@ -25,14 +26,13 @@ use crate::{BatchId, Reply, Routing, StorageError, Timestamp};
 const MAX_BATCHED: usize = 1 << 17;
 
 /// Where a call stands among the others.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub(super) struct Position {
     /// Without this it knows of every record.
     pub routing: Option<Routing>,
     /// It also knows of the records of the earlier calls of its batch.
     pub batch: Option<BatchId>,
-    /// See [`Record::premise`].
-    pub premise: Option<Premise>,
+    pub armed: Option<Box<ArmedRows>>,
     /// The stamp that it took as it arrived.
     pub timestamp: Timestamp,
 }
@@ -49,7 +49,7 @@ pub(super) struct Sequencer {
 
 /// A call's position, at the moment when it is judged.
 pub(super) struct Horizon<'a> {
-    position: Position,
+    position: &'a Position,
     batched: &'a BTreeSet<(BatchId, u64)>,
     repeats_later: &'a Cell<bool>,
     /// The highest index that a record can have by now.
@@ -94,14 +94,14 @@ impl Lateness {
 }
 
 impl Position {
-    pub fn is_parked(self) -> bool {
+    pub fn is_parked(&self) -> bool {
         self.routing.is_some_and(|routing| routing.is_parked)
     }
 }
 
 impl Sequencer {
     /// The call at `position` is saving a record with this index.
-    pub fn note_index(&mut self, position: Position, index: u64) {
+    pub fn note_index(&mut self, position: &Position, index: u64) {
         let batch = position.routing.and(position.batch);
         let Some(batch) = batch.filter(|_| !self.repeats_later.get()) else { return };
         self.batched.insert((batch, index));
@@ -111,7 +111,7 @@ impl Sequencer {
         }
     }
 
-    pub fn horizon(&self, position: Position, reconciler: &Reconciler) -> Horizon<'_> {
+    pub fn horizon<'a>(&'a self, position: &'a Position, reconciler: &Reconciler) -> Horizon<'a> {
         let records = &reconciler.records;
         let (highest, is_member) = (records.highest_index(), records.catalog.is_of_member());
         let Self { batched, repeats_later, .. } = self;
@@ -123,15 +123,30 @@ impl Sequencer {
 impl Horizon<'_> {
     /// A record of the call, with nothing but its members.
     pub fn record(&self, terms: Terms, members: Box<[Tx]>) -> Record {
-        let Position { routing, timestamp, premise, .. } = self.position;
+        let Position { routing, timestamp, ref armed, .. } = *self.position;
         let after = self.is_member.then(|| routing.map_or(self.highest, |routing| routing.after));
-        Record { after, premise: premise.map(Box::new), ..Record::new(timestamp, terms, members) }
+        let premise = armed.as_ref().and_then(|armed| armed.premise).map(Box::new);
+        Record { after, premise, ..Record::new(timestamp, terms, members) }
     }
 
     /// Whether an abandonment has work to do although it finds no record. A call that was made earlier may still be on
-    /// its way here, or it has ended an armed record.
-    pub fn needs_tombstone(&self) -> bool {
-        self.position.routing.is_some() || self.position.premise.is_some()
+    /// its way here, or it ends an armed record. It stops if that is of a later call.
+    pub fn needs_tombstone(
+        &self,
+        txid: Txid,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<bool, Stop> {
+        let Position { routing, armed, .. } = self.position;
+        let Some(armed) = armed else { return Ok(routing.is_some()) };
+        if let Some(Routing { after, .. }) = routing {
+            let is_late = armed.fired.iter().map(|row| row.index).chain(armed.pending_index).max()
+                > Some(*after);
+            let void = Reply::Void { committed: self.highest, has_ended: true };
+            return if is_late { Err(void.into()) } else { Ok(true) };
+        }
+        let keeps = |has, row: &Fired| Ok(has || row.keeps(txid, reconciler, cx)?);
+        armed.fired.iter().try_fold(armed.pending_index.is_some(), keeps)
     }
 
     /// Finds the relations of the call's record. It makes that the newest of its kin, and marks a repeat.
@@ -201,9 +216,7 @@ pub(super) fn is_unknown_to(
     let armed_at = || {
         let is_call = call.fuse.is_none() && !call.is_remainder;
         (is_call && entry.was_armed && entry.is_wanted()).then_some(())?;
-        let mut kin = call.subjects().flat_map(|subject| records.catalog.find(subject));
-        let (slot, _) = kin.find(|(_, other)| other.serial == entry.serial)?;
-        Some(records.get(slot).ok()?.fuse.as_ref()?.call_index)
+        Some(kin(entry, call, records)?.fuse.as_ref()?.call_index)
     };
     entry.index() > after && armed_at().is_none_or(|index| index > after)
 }

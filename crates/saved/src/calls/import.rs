@@ -5,13 +5,13 @@
 //! idle, and ends what its call did. So the order of imports does not matter.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use ferro_chain::Tx;
 
 use super::draft::{
     PendingRecord, Then, imported_progress, keep_ancestors, keep_memo, settled_state,
 };
+use super::order::is_later_than;
 use super::relations::{Handle, Relations};
 use super::request::ImportOutcome;
 use super::stop::Stop;
@@ -24,7 +24,7 @@ use crate::disk::format::{Body, EncodedTxs, RecordState, Serial};
 use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, RecordKind, Terms};
+use crate::record::{Fuse, Record, RecordKind, Terms};
 use crate::records::Records;
 use crate::transfer::Import;
 use crate::{Reply, StorageError, Timestamp};
@@ -58,7 +58,8 @@ fn survey_beside(
     let catalog = &reconciler.records.catalog;
     let unseen = reconciler.records.copies_of(record)?.into_iter().find(|(slot, copy)| {
         let (ended, live) = if own.is_idle() { (record, &**copy) } else { (&**copy, record) };
-        let is_misjudged = || is_disarmed(&catalog[*slot], copy, &reconciler.records);
+        let is_abandoned = record_state.is_abandoned || catalog[*slot].is_abandoned;
+        let is_misjudged = || is_abandoned && has_fired_late(ended, live, &reconciler.records);
         catalog[*slot].is_idle() != own.is_idle()
             && (!ended.may_follow(live) || live.called_at() == ended.called_at() && is_misjudged())
     });
@@ -87,57 +88,21 @@ fn survey_beside(
     Ok(survey)
 }
 
-/// Whether a fired record was taken for a [misfiring](crate::misfirings), and no abandonment names it.
-fn is_disarmed(entry: &Entry, record: &Record, records: &Records) -> bool {
+/// Whether an `ended` firing came after a `live` one, and only its channel's tombstone can have ended it.
+fn has_fired_late(ended: &Record, live: &Record, records: &Records) -> bool {
     let is_abandonment = |entry: &Entry| entry.kind == RecordKind::Abandonment;
-    entry.is_abandoned
-        && !record.is_remainder
-        && record.fuse.as_ref().is_some_and(|fuse| fuse.funding.is_some())
-        && record.names().all(|txid| records.named(txid, is_abandonment).next().is_none())
-}
-
-/// Whether `entry` came after a record, which has the entry `own`, by their stamps alone.
-pub(super) fn is_later_than(
-    entry: &Entry,
-    (record, own): (&Record, &Entry),
-    records: &Records,
-) -> bool {
-    is_later_by_arming(entry, (record, own.is_idle()), records)
-        .unwrap_or_else(|| entry.recency() >= own.recency())
-}
-
-/// Whether `entry` came after `import`, if one has fired and the other repeats it or may end it. The arming
-/// counts then, since a node that lacked the other call may have fired it at any time.
-fn is_later_by_arming(
-    entry: &Entry,
-    (import, is_idle): (&Record, bool),
-    records: &Records,
-) -> Option<bool> {
-    (entry.was_armed || import.fuse.is_some()).then_some(())?;
-    let held = kin(entry, import, records)?;
-    // Of two firings of one arming, the one that has ended is the later.
-    if entry.is_idle() != is_idle && held.called_at() == import.called_at() && held.is_same(import)
-    {
-        return Some(entry.is_idle());
-    }
-    let yields = |fired: &Record, later: &Record| match fired.is_same(later) {
-        true => fired.called_at() < later.called_at(),
-        false => fired.fuse.iter().any(|fuse| later.may_end_armed(fired, &fuse.awaited)),
+    // An earlier release has noted no firing.
+    let is_later = |(ended, live): (&Fuse, &Fuse)| {
+        ended.fired_at == Timestamp(0) || ended.fired_at > live.fired_at
     };
-    if entry.was_armed && yields(&held, import) {
-        return Some(false);
-    }
-    (import.fuse.is_some() && yields(import, &held)).then_some(true)
-}
-
-fn kin(entry: &Entry, record: &Record, records: &Records) -> Option<Arc<Record>> {
-    records.get(slot_of_kin(entry, record, &records.catalog)?).ok()
-}
-
-/// Where a record is that shares a txid or a coin with `record`.
-pub(super) fn slot_of_kin(entry: &Entry, record: &Record, catalog: &Catalog) -> Option<RecordSlot> {
-    let mut kin = record.subjects().flat_map(|subject| catalog.find(subject));
-    kin.find(|(_, other)| other.serial == entry.serial).map(|(slot, _)| slot)
+    !ended.is_remainder
+        && ended
+            .fuse
+            .as_deref()
+            .filter(|it| it.funding.is_some())
+            .zip(live.fuse.as_deref())
+            .is_some_and(is_later)
+        && ended.names().all(|txid| records.named(txid, is_abandonment).next().is_none())
 }
 
 /// The pool has no say: a client may have been told that the record is saved.
@@ -190,8 +155,8 @@ pub(super) fn draft(
 }
 
 /// A later `copy` takes an import's place, and undoes nothing else of its call. So that copy is saved again if the
-/// import ends other records, has more ancestors, a lighter witness or a higher rung, moves its first call, or shows that it
-/// was right to fire.
+/// import ends other records, has more ancestors, a lighter witness or a higher rung, moves its first call, or has woken
+/// sooner.
 fn merge(
     (Import { body: import, record_state }, survey): (&Import, &Survey),
     copy: RecordSlot,
@@ -213,21 +178,18 @@ fn merge(
         ends.retain(|end| !relations.ends.contains(end));
         relations.ends.append(&mut ends);
     }
-    let is_borne_out = entry.is_wanted()
-        && catalog.is_made_here(entry)
-        && record.fuse.as_ref().is_some_and(|fuse| fuse.funding.is_some())
-        && record.called_at() == earlier.called_at();
+    let has_woken_sooner = entry.is_wanted()
+        && !record_state.is_abandoned
+        && earlier.fuse.is_some()
+        && record.wake_with(earlier);
     // A copy from before an abandonment says nothing of the ladder that was saved after that.
     let progress = imported_progress(*record_state, Some(copy), reconciler);
     let has_climbed = (entry.is_open() || entry.is_conflicted())
         && earlier.called_at() >= record.first_called_at()
         && reconciler.ladders.get(copy).is_some_and(|own| progress.is_above(&own.progress));
-    let is_news = has_grown || has_climbed || is_borne_out;
+    let is_news = has_grown || has_climbed || has_woken_sooner;
     if !is_news && record.first_called_at() == first_called_at && relations.ends.is_empty() {
         return Ok(None);
-    }
-    if is_borne_out {
-        (record.after, record.is_imported) = (None, !catalog.is_of_member());
     }
     let mut draft = saved_again((copy, held), !is_news, reconciler, cx);
     if has_climbed {
@@ -320,6 +282,7 @@ pub(super) fn take_over(
     shed_excess(&mut body.record);
     if catalog[copy].is_wanted() {
         body.record.goal = held.record.goal.repeated(body.record.goal);
+        body.record.wake_with(&held.record);
     }
     if catalog[copy].is_wanted() && catalog[copy].kind == RecordKind::Package {
         body.record.terms = Terms::Package;

@@ -109,6 +109,11 @@ impl<T> CallQueue<T> {
         footprint
     }
 
+    /// Adds the txids of these, and not their coins.
+    pub(super) fn claim<'a>(&self, footprint: &mut Footprint, txs: impl Iterator<Item = &'a Tx>) {
+        footprint.claims.extend(txs.map(|tx| self.hasher.hash(&tx.txid())));
+    }
+
     /// Takes a place, and hands the call back if it may start at once.
     pub(super) fn enter(
         &mut self,

@@ -5,7 +5,7 @@
 //! | Wait for related calls | [`anteroom`] and [`mod@line`] |
 //! | Add remembered parents, and verify signatures | [`pairing`], [`refused`], and here |
 //! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`fee_cap`], [`witnesses`], [`strangers`], [`quota`] |
-//! | Find what it repeats and ends | [`horizon`], [`survey`], [`relations`], [`revival`] |
+//! | Find what it repeats and ends | [`horizon`], [`order`], [`survey`], [`relations`], [`revival`] |
 //! | Make the [`effects`] durable | [`direct`] and [`grounds`] on a lone node, and [`member`] in a group |
 //! | Let them change the records | [`mod@apply`] |
 //!
@@ -23,6 +23,7 @@ mod horizon;
 mod import;
 mod line;
 mod member;
+mod order;
 mod pairing;
 mod quota;
 mod refused;
@@ -147,7 +148,7 @@ impl Calls {
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { batch, routing, submitter, is_free, premise, memo }: Sequence,
+        Sequence { batch, routing, submitter, armed, memo }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
@@ -156,9 +157,13 @@ impl Calls {
         }
         let paired = self.pairing(submitter).pair(id, request.clone(), cx.chain, cx.clock.now);
         let mut footprint = self.footprint(&paired.request);
+        // Another abandonment may name the same rows by another txid.
+        let rows = armed.iter().flat_map(|armed| &armed.fired);
+        self.line.claim(&mut footprint, rows.flat_map(|it| it.txs.iter().chain(&it.children)));
         footprint.is_wallets = submitter == Submitter::Wallet;
         let timestamp = reconciler.records.store.stamps.take(cx.clock);
-        let position = Position { routing, batch, premise: premise.map(|it| *it), timestamp };
+        let is_free = armed.as_ref().is_some_and(|armed| !armed.fired.is_empty());
+        let position = Position { routing, batch, armed, timestamp };
         if position.is_parked() && cx.log.is_some() {
             // Its first try may be stuck in the log, and it must not wait for that.
             footprint.set_apart();
@@ -166,6 +171,10 @@ impl Calls {
         let call = Waiting { id, request, submitter, memo, position, is_adoption: false, is_free };
         let ready = self.line.enter(footprint, batch, Step::Judge(call));
         self.advance(ready, reconciler, cx);
+    }
+
+    pub(super) fn fail_at_once(&mut self, id: CallId, request: &Request, error: StorageError) {
+        self.replies.push_back((id, failure_of(request)(error)));
     }
 
     /// A call of this batch that is not in the line must be sent again, so those that are must have no effect.

@@ -8,8 +8,7 @@ use ferro_pool::{Accepted, Refusal};
 
 use crate::StorageError;
 use crate::memo::Memo;
-use crate::record::Premise;
-use crate::record::Submitter;
+use crate::record::{ArmedRows, Submitter};
 use crate::transfer::Import;
 
 /// Names calls that a client has sent together. The driver chooses it.
@@ -23,10 +22,8 @@ pub struct Sequence {
     pub batch: Option<BatchId>,
     /// Without this, a call is later than all that is saved.
     pub routing: Option<Routing>,
-    /// Whether no quota may refuse it, since it has ended an armed record.
-    pub is_free: bool,
-    /// What that record rested on.
-    pub premise: Option<Box<Premise>>,
+    /// What an abandonment finds armed. The saved packages fill this in.
+    pub armed: Option<Box<ArmedRows>>,
     /// What its wallet says of a submission or an arming.
     pub memo: Option<Arc<Memo>>,
     /// Whose quota it uses.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use ferro_chain::{OutPoint, Tx};
 
-use super::import::is_later_than;
+use super::order::is_later_than;
 use super::relations::{spenders, value_now};
 use super::survey::Survey;
 use crate::StorageError;

@@ -62,6 +62,8 @@ mod tag {
     pub const REPEATED_AT: u8 = 16;
     pub const MEMO: u8 = 17;
     pub const FEES: u8 = 18;
+    /// It follows its fuse.
+    pub const FIRED_AT: u8 = 25;
 }
 
 /// Numbers the records of one node, in the order of their writes. Those of a group's log come above all
@@ -321,6 +323,7 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
             value
                 .list(fuse.funding.as_slice(), |value, coin| value.txid(&coin.txid).u32(coin.vout));
         });
+        extend(tag::FIRED_AT, fuse.fired_at.0 > 0, &|value| _ = value.u64(fuse.fired_at.0));
     }
     if let Some(Premise { coin, spender }) = record.premise.as_deref() {
         extend(tag::PREMISE, true, &|value| {
@@ -367,6 +370,9 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
                 fuse.call_index = value.varint()?;
                 fuse.awaited = value.list(usize::MAX, Reader::txid)?.into();
                 fuse.funding = value.list(1, read_coin)?.pop();
+            }
+            tag::FIRED_AT if let Some(fuse) = &mut record.fuse => {
+                fuse.fired_at = Timestamp(value.u64()?)
             }
             tag::GOAL => record.goal = Goal::read(&mut value)?,
             tag::SIGHTINGS => record.sightings = Some(Sightings::read(&mut value)?),

@@ -109,6 +109,10 @@ impl Reconciler {
         let RecordState { is_abandoned, is_superseded, logged_rung, .. } = record_state;
         let entry = Entry { is_abandoned, is_superseded, logged_rung, ..entry };
         self.records.store.stamps.follow(entry.timestamp);
+        if let Some(fuse) = &record.fuse {
+            self.records.store.stamps.follow(fuse.fired_at);
+            self.records.channels_to_check.extend(fuse.funding);
+        }
         let slot = repeats.unwrap_or_else(|| self.records.catalog.insert(entry, record));
         if repeats.is_some() {
             self.records.renew(slot, entry, record);
@@ -174,6 +178,10 @@ impl Reconciler {
         match judged {
             Ok(Some(judged)) if self.records.catalog[slot].is_open() => {
                 self.place(judged, is_new, cx)
+            }
+            // A kill may have come before the rows were cleared away that it has ended.
+            Ok(Some(Judged { record, .. })) if record.premise.is_some() => {
+                self.records.just_saved.push(record)
             }
             Ok(Some(judged)) => self.forget_surplus(&judged),
             Ok(None) => {}

@@ -3,7 +3,7 @@
 //! One change is under way at a time, and takes all the calls that fit. So each is judged against a table that
 //! has every change before it. A long call goes in parts, with other work in between.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use ferro_chain::Txid;
 use ferro_wire::Moment;
@@ -13,22 +13,22 @@ use super::codec::Codec;
 use super::draft::{PendingEntry, Quota};
 use super::entry::{Entry, Removals, Replaced};
 use super::lateness::is_overtaken;
-use super::request::{Source, WatchChange};
+use super::request::{Source, Step, WatchChange};
+use super::row::Stamped;
 use super::table::Table;
 use crate::calls::Calls;
 use crate::context::Context;
 use crate::log::patience_for;
-use crate::record::Premise;
 use crate::records::Records;
-use crate::{AbandonError, CallId, Reply, Routing, SavedSettings, StorageError, WriteId};
+use crate::{CallId, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
 
 pub(super) struct Changes {
     /// The RPC server bounds these.
     waiting: VecDeque<Waiting>,
     under_way: Option<UnderWay>,
     pub replies: Vec<(CallId, Reply)>,
-    /// [`WatchChange::disarmed`] of the calls that have just succeeded.
-    pub disarmed: BTreeMap<CallId, Vec<(Txid, Option<Premise>)>>,
+    /// The disarmings that have just been applied here, and must be at the other members too.
+    disarmed: Vec<CallId>,
     pub quota: Quota,
     /// For a table that has none yet.
     fresh_id: u64,
@@ -42,8 +42,9 @@ struct Waiting {
     change: WatchChange,
     /// Whether an earlier entry has taken a part of it.
     is_begun: bool,
-    /// How many rows those entries have disarmed.
-    disarmed_before: usize,
+    is_disarming: bool,
+    /// Its reply whatever becomes of it, if it only clears away what a call has ended already.
+    reply: Option<Reply>,
 }
 
 struct UnderWay {
@@ -76,8 +77,12 @@ impl Changes {
     }
 
     pub fn push(&mut self, id: Option<CallId>, change: WatchChange, routing: Option<Routing>) {
-        let after = routing.map(|routing| routing.after);
-        self.waiting.push_back(Waiting { id, after, change, is_begun: false, disarmed_before: 0 });
+        self.waiting.push_back(Waiting::new(id, change, routing));
+    }
+
+    pub fn clear_away(&mut self, id: CallId, change: WatchChange, reply: Reply) {
+        self.waiting
+            .push_back(Waiting { reply: Some(reply), ..Waiting::new(Some(id), change, None) });
     }
 
     /// Whether a change that no client has asked for is not over.
@@ -97,8 +102,19 @@ impl Changes {
         self.under_way.as_ref().is_some_and(|change| change.txids.contains(&key))
     }
 
+    /// Puts the calls that wait before one that has just come to the other line.
+    pub fn stamp_waiting(&mut self, take: impl Fn() -> Timestamp) {
+        let calls = self.waiting.iter_mut().filter(|call| call.change.source == Source::Call);
+        for step in calls.flat_map(|call| &mut call.change.steps) {
+            if let Step::Add(Stamped(_, stamp), _) = step {
+                stamp.get_or_insert_with(&take);
+            }
+        }
+    }
+
     pub fn poll_timeout(&self) -> Moment {
         match &self.under_way {
+            _ if !self.disarmed.is_empty() => Moment::START,
             Some(UnderWay { way: Way::Logged { until, .. }, calls, .. })
                 if calls.len() + self.waiting.len() > 0 =>
             {
@@ -117,6 +133,7 @@ impl Changes {
         (line, records): (&mut Calls, &mut Records),
         cx: &mut Context<'_>,
     ) {
+        self.disarmed.drain(..).for_each(|id| line.await_members(id, records.highest_index(), cx));
         let mut may_judge =
             cx.log.as_ref().is_none_or(|log| log.may_judge() && !log.awaits_upgrade());
         if let Some(UnderWay { way: Way::Logged { until, .. }, calls, .. }) = &mut self.under_way
@@ -137,8 +154,7 @@ impl Changes {
             self.replies.extend(unsure.into_iter().filter_map(|call| call.fail(Reply::NotLeader)));
             self.waiting = others;
         }
-        // An abandonment that has just removed its rows must get its stamp before the next arming does.
-        if self.under_way.is_some() || self.waiting.is_empty() || !self.replies.is_empty() {
+        if self.under_way.is_some() || self.waiting.is_empty() {
             return;
         }
         self.quota.fired_bytes = records.stats().fired_bytes;
@@ -162,9 +178,6 @@ impl Changes {
                 let Some(index) = log.propose(bytes.clone()) else {
                     return self.fail(calls, || Reply::NotLeader);
                 };
-                let disarmed =
-                    calls.iter().flat_map(|call| &call.change.disarmed[call.disarmed_before..]);
-                line.note_disarming(index, disarmed.map(|(txid, _)| *txid));
                 Way::Logged { index, bytes, until }
             }
             None if entry.rows.is_empty() && entry.findings.is_empty() => {
@@ -274,16 +287,18 @@ impl Changes {
 
     fn succeed(&mut self, mut calls: Vec<Waiting>, table: &Table) {
         if let Some(long) = calls.pop_if(|call| !call.change.steps.is_empty()) {
-            let disarmed_before = long.change.disarmed.len();
-            self.waiting.push_front(Waiting { is_begun: true, disarmed_before, ..long });
+            self.waiting.push_front(Waiting { is_begun: true, ..long });
         }
-        for (id, change) in calls.into_iter().filter_map(|call| Some((call.id?, call.change))) {
-            if change.source == Source::Copy {
-                self.replies.push((id, Reply::Imported(change.outcome)));
-                continue;
+        for Waiting { id, change, is_disarming, reply, .. } in calls {
+            let Some(id) = id else { continue };
+            match reply {
+                Some(reply) => self.replies.push((id, reply)),
+                None if is_disarming => self.disarmed.push(id),
+                None if change.source == Source::Copy => {
+                    self.replies.push((id, Reply::Imported(change.outcome)))
+                }
+                None => self.replies.push((id, Reply::Watching(Ok(table.watched_count())))),
             }
-            self.disarmed.extend((!change.disarmed.is_empty()).then_some((id, change.disarmed)));
-            self.replies.push((id, Reply::Watching(Ok(table.watched_count()))));
         }
     }
 
@@ -293,18 +308,18 @@ impl Changes {
 }
 
 impl Waiting {
-    fn fail(self, reply: Reply) -> Option<(CallId, Reply)> {
-        Some((self.id?, if self.is_begun { after_some_effect(reply) } else { reply }))
+    fn new(id: Option<CallId>, change: WatchChange, routing: Option<Routing>) -> Self {
+        let (after, is_disarming) = (routing.map(|routing| routing.after), change.is_of_channel());
+        Self { id, after, change, is_begun: false, is_disarming, reply: None }
     }
-}
 
-/// A reply that promises no effect does not fit a call that has had some.
-pub(crate) fn after_some_effect(reply: Reply) -> Reply {
-    match reply {
-        Reply::StorageFailed(error) | Reply::Abandoned(Err(AbandonError::Storage(error))) => {
-            Reply::InDoubt(error)
-        }
-        Reply::NotLeader | Reply::Void { .. } => Reply::Undecided,
-        reply => reply,
+    /// A reply that promises no effect does not fit a call that has had some.
+    fn fail(self, reply: Reply) -> Option<(CallId, Reply)> {
+        let reply = match reply {
+            Reply::StorageFailed(error) if self.is_begun => Reply::InDoubt(error),
+            Reply::NotLeader | Reply::Void { .. } if self.is_begun => Reply::Undecided,
+            reply => reply,
+        };
+        Some((self.id?, self.reply.unwrap_or(reply)))
     }
 }

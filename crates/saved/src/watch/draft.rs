@@ -420,15 +420,7 @@ impl<'a> PendingEntry<'a> {
             if after.is_some_and(|after| after <= row.judged_at) {
                 return Ok(false);
             }
-            let armed = row.item.armed();
-            self.end(slot, row.serial, armed.map(|_| Ending::Abandoned));
-            let txid = match removal {
-                Removal::Armed(txid) => Some(txid),
-                // What has fired goes on.
-                _ if self.table.fired.contains(slot) => None,
-                _ => armed.and_then(|armed| armed.shown_txids().last().copied()),
-            };
-            change.disarmed.extend(txid.map(|txid| (txid, armed.and_then(Armed::premise))));
+            self.end(slot, row.serial, row.item.armed().map(|_| Ending::Abandoned));
         }
         if let Some(next) = next {
             change.progress = next;

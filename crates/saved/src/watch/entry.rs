@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ferro_chain::{ChainView, Txid};
+use ferro_chain::ChainView;
 
 use super::codec::{Codec, codec_of_fields};
 use super::ended::EndedRow;
@@ -14,7 +14,7 @@ use super::scan::Scan;
 use super::slots::Slot;
 use super::table::{Table, missing, read};
 use crate::disk::Store;
-use crate::{Ending, StorageError, Timestamp};
+use crate::{Ending, StorageError};
 
 const PIECE_BYTES: usize = 128 << 10;
 /// A few seconds of removals at any rate. A call that is older than those is sent again by its router.
@@ -50,10 +50,6 @@ pub(super) struct Removals {
     judged_at: BTreeMap<RowId, u64>,
     /// It knows nothing of the entries up to this index.
     pub horizon: u64,
-    /// The txids and the stamp of each armed row that the latest entry has abandoned.
-    pub abandoned: Vec<(Vec<Txid>, Timestamp)>,
-    /// The index of the last entry that had any.
-    pub abandoned_at: u64,
     /// The armed rows whose ends have yet to be told.
     pub ended: Vec<EndedRow>,
 }
@@ -155,10 +151,6 @@ impl Entry {
                 || replaced.remove(slot).is_none()
         });
         let endings = BTreeMap::from_iter(self.endings);
-        // A member is given an entry again if it could not end what those rows had fired.
-        if !replaced.is_empty() {
-            removals.abandoned.clear();
-        }
         for (slot, row) in replaced {
             if let Some((armed, ending)) = row.item.armed().zip(endings.get(&row.serial))
                 && !table.fired.contains(slot)
@@ -166,11 +158,6 @@ impl Entry {
                 let armed = Box::new(armed.clone());
                 removals.ended.push(EndedRow { armed, stamp: row.stamp, ending: *ending });
             }
-            // A refill does not say why a row has gone. If it has fired, the log has its record.
-            let is_abandoned =
-                self.span.0 < self.span.1 || endings.get(&row.serial) == Some(&Ending::Abandoned);
-            let abandoned = row.item.armed().filter(|_| is_abandoned);
-            removals.abandoned.extend(abandoned.map(|armed| (armed.txids.clone(), row.stamp)));
             table.remove(slot, &row, store);
             scan.forget(row.serial);
             removals.insert(row.item.id(), self.judged_at);

@@ -1,17 +1,14 @@
 //! The table in a backup, as records that `importpackage` takes like any other: one for each armed row, and one
 //! for each thousand outpoints or tombstones. Each row keeps its stamp.
 
-use ferro_chain::OutPoint;
 use ferro_wire::WireError;
 
-use super::Watcher;
 use super::armed::Armed;
 use super::codec::{Codec, VERSION};
 use super::request::WatchChange;
-use super::row::{Finding, Item, Key, Removal, Row, Stamped};
+use super::row::{Finding, Item, Key, Row, Stamped};
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, decode, missing};
-use crate::disk::Store;
 use crate::lead::RepeatStamps;
 use crate::transfer::{sealed, unsealed};
 use crate::{StorageError, Timestamp};
@@ -112,19 +109,6 @@ impl WatchSnapshot {
         let outpoints = if first.watched().is_some() { items.len() } else { 0 };
         let armed = first.armed().cloned().zip(*stamp);
         Ok(WatchExport { outpoints, armed, bytes: record_of(&items) })
-    }
-}
-
-impl Watcher {
-    /// Whether it was a call to this node or its group that left this tombstone of a channel.
-    pub fn has_disarmed(
-        &self,
-        funding: OutPoint,
-        stamp: Timestamp,
-        store: &Store,
-    ) -> Result<bool, StorageError> {
-        let held = self.table.copies_of(&Item::Tombstone(Removal::Channel(funding)), store)?;
-        Ok(held.iter().any(|(_, row)| !row.is_copy && row.stamp == stamp))
     }
 }
 

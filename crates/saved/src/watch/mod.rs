@@ -10,7 +10,7 @@
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`claims`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
-//! | [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`ended`] | Firing and ending armed rows. |
+//! | [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`removal`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
 mod adoption;
@@ -32,6 +32,7 @@ mod facts;
 mod lateness;
 mod listing;
 mod parents;
+mod removal;
 mod request;
 mod row;
 mod salvage;
@@ -42,6 +43,8 @@ mod spend;
 mod table;
 mod unapplied;
 mod waking;
+
+use std::collections::BTreeMap;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, ChainView, Tx, Txid};
@@ -54,14 +57,13 @@ use super::calls::Calls;
 use super::context::Context;
 use super::disk::Store;
 use super::reconciler::Reconciler;
-use super::record::{Premise, Record, Submitter};
+use super::record::{Record, Submitter};
 use super::records::Records;
 use crate::settings::USUAL_RECORD_BYTES;
 use crate::{CallId, Event, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
 use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
 pub use armed_page::{ArmedPage, ArmedQuery};
-pub(super) use changes::after_some_effect;
 use changes::{Changes, Judged};
 use codec::{Codec, VERSION};
 use entry::{Entry, Removals};
@@ -106,6 +108,8 @@ pub(super) struct Watcher {
     adoption: Adoption,
     /// Rows that have fired, and that an `abandonarmed` is about to remove.
     leaving: Vec<Slot>,
+    /// The abandonments under way that may end rows. The RPC server bounds these.
+    abandoning: BTreeMap<CallId, Txid>,
     seed: u64,
 }
 
@@ -123,6 +127,7 @@ impl Watcher {
             changes,
             adoption: Adoption::default(),
             leaving: Vec::new(),
+            abandoning: BTreeMap::new(),
             unapplied: Unapplied::default(),
             seed,
             waking: Waking::new(settings.keep_blocks),
@@ -232,16 +237,6 @@ impl Watcher {
         self.changes.push(Some(id), change, routing);
     }
 
-    /// [`WatchChange::disarmed`] of a call that has just succeeded.
-    pub fn take_disarmed(&mut self, id: CallId) -> Vec<(Txid, Option<Premise>)> {
-        self.changes.disarmed.remove(&id).unwrap_or_default()
-    }
-
-    /// The txids and stamps of the rows that the last entry or write has abandoned, whoever proposed it.
-    pub fn just_abandoned(&self) -> &[(Vec<Txid>, Timestamp)] {
-        &self.removals.abandoned
-    }
-
     pub fn awaits(&self, write: WriteId) -> bool {
         self.changes.awaits(write)
     }
@@ -287,15 +282,7 @@ impl Watcher {
 
     /// This entry, of any kind, has been applied.
     pub fn handle_applied(&mut self, index: u64, entry: &[u8]) {
-        if !std::mem::take(&mut self.removals.abandoned).is_empty() {
-            self.removals.abandoned_at = index;
-        }
         self.changes.handle_applied((index, entry), &self.table);
-    }
-
-    /// No entry after this index has abandoned a row.
-    pub fn last_abandonment(&self) -> u64 {
-        self.removals.abandoned_at.max(self.removals.horizon)
     }
 
     pub fn handle_refilled(&mut self, index: u64) {
@@ -332,18 +319,6 @@ impl Watcher {
             self.changes.push(None, change, None);
         }
         true
-    }
-
-    /// Whether a row has this transaction, is about to, or cannot be read.
-    pub fn may_hold(&self, txid: Txid, store: &Store) -> bool {
-        self.changes.arms(txid)
-            || !self.table.holding(txid, store).is_ok_and(|rows| rows.is_empty())
-    }
-
-    /// Whether the row is still here from which this record has fired.
-    pub fn has_row_of(&self, fired: &Record, store: &Store) -> bool {
-        let rows = fired.names().last().and_then(|txid| self.table.holding(txid, store).ok());
-        rows.iter().flatten().any(|(_, row)| row.stamp == fired.called_at())
     }
 
     pub fn handle_confirmed(&mut self, token: u64) {
@@ -475,6 +450,7 @@ impl Watcher {
                 calls.log_firings(row.item.subjects(), reconciler, cx);
             }
         }
+        _ = self.end_disarmed(reconciler, cx.chain);
         self.adoption.run_slice((&mut self.table, &mut self.scan), &mut reconciler.records, cx);
         self.changes.advance(&self.table, &self.removals, (calls, &mut reconciler.records), cx);
     }

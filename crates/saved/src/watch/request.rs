@@ -7,7 +7,6 @@ use ferro_chain::{OutPoint, Txid};
 use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
-use crate::record::Premise;
 use crate::{BatchId, Context, Ending, ImportOutcome, StorageError, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
@@ -17,8 +16,6 @@ pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
 #[derive(Clone, Debug)]
 pub struct WatchChange {
     pub(super) steps: VecDeque<Step>,
-    /// Each row that it has ended by its txid, or by its channel before it fired: a txid of it, and its premise.
-    pub(super) disarmed: Vec<(Txid, Option<Premise>)>,
     pub(super) source: Source,
     /// The calls of one batch take no effect behind one that is void.
     pub(crate) batch: Option<BatchId>,
@@ -76,10 +73,6 @@ impl WatchChange {
         Self::call([Item::Tombstone(Removal::Channel(funding))])
     }
 
-    pub(crate) fn disarm(txid: Txid) -> Self {
-        Self::call([Item::Tombstone(Removal::Armed(txid))])
-    }
-
     /// The change that saves this record.
     pub fn arm(armed: Armed) -> Self {
         Self::call([Item::Armed(Box::new(armed))])
@@ -94,16 +87,6 @@ impl WatchChange {
     pub(crate) fn highest_stamp(&self) -> Timestamp {
         let stamp = |step: &Step| if let Step::Add(it, _) = step { it.1 } else { None };
         self.steps.iter().filter_map(stamp).max().unwrap_or_default()
-    }
-
-    /// The channels whose tombstones it brings from a backup, with the stamps of those.
-    pub(crate) fn imported_channels(&self) -> impl Iterator<Item = (OutPoint, Timestamp)> {
-        self.steps.iter().filter_map(|step| match step {
-            Step::Add(Stamped(Item::Tombstone(Removal::Channel(funding)), stamp), _) => {
-                Some((*funding, (*stamp)?))
-            }
-            _ => None,
-        })
     }
 
     /// The same rows, as a backup of an earlier release has them.
@@ -136,11 +119,11 @@ impl WatchChange {
     }
 
     pub(super) fn of(source: Source, steps: impl IntoIterator<Item = Step>) -> Self {
-        let (steps, (disarmed, progress)) = (steps.into_iter().collect(), Default::default());
-        Self { steps, disarmed, source, batch: None, progress, outcome: ImportOutcome::Known }
+        let (steps, progress) = (steps.into_iter().collect(), Slot(0));
+        Self { steps, source, batch: None, progress, outcome: ImportOutcome::Known }
     }
 
-    pub(crate) fn is_of_channel(&self) -> bool {
+    pub(super) fn is_of_channel(&self) -> bool {
         self.source == Source::Call
             && matches!(self.next_item(), Some(Item::Tombstone(Removal::Channel(_))))
     }

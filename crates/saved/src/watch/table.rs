@@ -9,7 +9,7 @@ use ferro_wire::WireError;
 use super::armed::Armed;
 use super::bids::Bids;
 use super::codec::Codec;
-use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Row, Size};
+use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Removal, Row, Size};
 use super::slots::{Slot, SlotSet};
 use crate::StorageError;
 use crate::disk::Store;
@@ -33,6 +33,8 @@ pub(super) struct Table {
     /// Those that hold tombstones, and the same with their serials.
     pub tombstones: SlotSet,
     pub tombstones_by_age: BTreeSet<(u64, Slot)>,
+    /// The channels that have got one since their fired records were last looked at.
+    pub just_disarmed: Vec<OutPoint>,
     /// Those of the slots that hold armed records, and the disk that those take.
     pub armed: SlotSet,
     pub armed_bytes: u64,
@@ -93,6 +95,7 @@ impl Table {
             watches: SlotSet::default(),
             tombstones: SlotSet::default(),
             tombstones_by_age: BTreeSet::new(),
+            just_disarmed: Vec::new(),
             listeners: SlotSet::default(),
             listening: BTreeSet::new(),
             index: SubjectIndex::with_capacity(seed, size.index_words as usize),
@@ -185,10 +188,18 @@ impl Table {
     ) -> Result<Vec<(Slot, Row)>, StorageError> {
         let mut found = Vec::new();
         for removal in item.removals().take_while(|_| !self.tombstones.is_empty()) {
-            let is_its = |other: &Item| *other == Item::Tombstone(removal);
-            found.extend(self.find_among(&self.tombstones, removal.subject(), is_its, store)?);
+            found.extend(self.tombstones_for(removal, store)?);
         }
         Ok(found)
+    }
+
+    pub fn tombstones_for(
+        &self,
+        removal: Removal,
+        store: &Store,
+    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+        let is_its = |other: &Item| *other == Item::Tombstone(removal);
+        self.find_among(&self.tombstones, removal.subject(), is_its, store)
     }
 
     /// Whether a row is here only because a disk has brought it back, or has missed its end.
@@ -288,6 +299,9 @@ impl Table {
         self.lower_mark(row.serial.saturating_sub(1), store);
         self.save_size(store);
         self.index.insert(row.item.subjects(), slot.0);
+        if let Item::Tombstone(Removal::Channel(funding)) = row.item {
+            self.just_disarmed.push(funding);
+        }
         if let Some(funding) = self.add(slot, row) {
             if self.channel(funding, Slot(0)).next().is_none() {
                 self.index.insert_words(&[self.funding_word(funding, CHANNEL)]);

@@ -62,7 +62,6 @@ impl Calls {
         }
         reconciler.records.store.set_applied(index);
         self.finish_proposal((index, is_own), reconciler, cx);
-        self.forget_disarmed(index);
         Ok(())
     }
 

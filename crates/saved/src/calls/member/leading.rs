@@ -134,7 +134,7 @@ impl Calls {
                 if call.is_adoption {
                     self.member.adoption.note_left_line();
                 } else {
-                    self.sequencer.note_index(call.position, index);
+                    self.sequencer.note_index(&call.position, index);
                     self.note_reply(call.id, &mut reply, cx);
                     self.member
                         .proposals
@@ -191,7 +191,7 @@ impl Calls {
                 self.adopt(*import, call.is_adoption, reconciler, cx)?
             }
             paired => {
-                let horizon = self.sequencer.horizon(call.position, reconciler);
+                let horizon = self.sequencer.horizon(&call.position, reconciler);
                 PendingRecord::of(paired, &horizon, reconciler, cx)?
             }
         };

@@ -10,14 +10,12 @@
 //! | [`climbing`] | Logs a climb once no call is on its way that the ladder would outbid. |
 //! | [`applying`] | Changes the records as a committed entry says. |
 //! | [`parking`] | Keeps records beside the log while there is no leader, and has the next one adopt them. |
-//! | [`firings`] | Logs what the leader has fired, ahead of the calls that bear on it. |
 //! | [`refilling`] | Gives a member that the log has left behind all the records. |
 
 mod applying;
 mod armings;
 mod climbing;
 mod entry;
-mod firings;
 mod leading;
 mod parking;
 mod proposed;
@@ -36,7 +34,6 @@ use crate::{CallId, Reply, StorageError};
 use armings::Armings;
 use climbing::{Wishes, ask_for_climbs};
 use entry::LogEntry;
-use firings::Disarmed;
 use leading::Proposal;
 use parking::Adoption;
 use proposed::Families;
@@ -60,7 +57,6 @@ pub(super) struct Member {
     abandoning: VecDeque<(u64, Moment, CallId)>,
     adoption: Adoption,
     armings: Armings,
-    disarmed: Disarmed,
     /// What the log said at its last change. A timer cannot ask it.
     has_leader: bool,
     may_judge: bool,
@@ -104,7 +100,6 @@ impl Calls {
         self.member.has_unparked = !has_leader && self.park_unapplied(reconciler, cx).is_err();
         if !log(cx).is_leading() {
             self.give_up_proposals(reconciler, cx);
-            self.member.disarmed = Disarmed::default();
         }
     }
 

@@ -47,7 +47,7 @@ pub(super) struct Adoption {
     /// The first call that it has parked, and that no round has reached yet.
     unsent: Option<Serial>,
     /// The leader's count of the adoptions that it has yet to judge.
-    pub in_line: usize,
+    in_line: usize,
 }
 
 /// What is to become of a record that is not in the log.
@@ -231,6 +231,36 @@ impl Calls {
         }
     }
 
+    /// Proposes the fired records that have any of these subjects. Their wallets may have seen them, and mean a
+    /// bump or a disarming to follow them. Returns whether one is on its way to the log.
+    pub(crate) fn log_firings(
+        &mut self,
+        subjects: impl Iterator<Item = Subject>,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let catalog = &reconciler.records.catalog;
+        if cx.log.is_none() || catalog.stats().parked == 0 || !log(cx).may_judge() {
+            return false;
+        }
+        let found = subjects.flat_map(|subject| catalog.find(subject));
+        let fired = found.filter(|(_, it)| it.was_armed && it.is_of_group && it.is_parked());
+        let mut is_on_its_way = false;
+        for (serial, slot) in BTreeSet::from_iter(fired.map(|(slot, entry)| (entry.serial, slot))) {
+            if !reconciler.log_requests.changing.contains(&serial)
+                && let Ok(mut body) = reconciler.records.read(slot)
+            {
+                body.replaces.clear();
+                let import = Import { body, record_state: reconciler.record_state(slot, cx.chain) };
+                let draft = self.adopt(import, true, reconciler, cx);
+                let propose = |it| self.propose_draft(it, Some(serial), None, reconciler, cx);
+                is_on_its_way |= draft.and_then(propose).is_ok();
+            }
+            is_on_its_way |= reconciler.log_requests.changing.contains(&serial);
+        }
+        is_on_its_way
+    }
+
     /// The leader's draft of a parked or imported record.
     pub(super) fn adopt(
         &mut self,
@@ -250,8 +280,8 @@ impl Calls {
             return import::draft(import, &survey, is_parked, reconciler, cx);
         }
         let Import { mut body, record_state } = import;
-        if self.member.disarmed.covers(&body.record) {
-            return stop(ImportOutcome::Superseded);
+        if let Some(fuse) = body.record.fuse.as_mut().filter(|_| body.record.whole.is_none()) {
+            fuse.fired_at = reconciler.records.store.stamps.take(cx.clock);
         }
         // Its member may have lacked the first call.
         if body.record.fuse.is_none() && !body.record.is_remainder {

@@ -192,3 +192,32 @@ fn an_import_whose_stamp_leaves_no_room_for_later_calls_is_refused() {
         assert_eq!([Import::decode(&record).is_ok(), row.is_ok()], [is_taken; 2]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug restore-leaves-a-carried-parent")]
+fn a_restored_bump_that_had_carried_the_parent_leaves_no_remainder() {
+    let [first, lost, later] = [1_000, 3_000, 9_000].map(|fee_sat| justice(fee_sat).build());
+    let (mut home, mut old) = (rig(), Rig { audit: None, ..rig() });
+    [&mut home, &mut old].into_iter().for_each(|rig| _ = rig.submit(&[&cheat(), &first]).unwrap());
+    home.submit(&[&cheat(), &lost]).unwrap();
+    home.answer(Request::Abandon(lost.txid()));
+    old.now = home.now;
+    old.submit(&[&later]).unwrap();
+    old.restore(&home.backup());
+    assert_eq!(old.state(&cheat()), None, "known bug restore-leaves-a-carried-parent");
+}
+
+#[test]
+#[should_panic(expected = "known bug repeat-outlasts-its-first-calls-end")]
+fn a_submission_is_a_first_call_once_a_restore_has_ended_the_firing_before_it() {
+    let [first, rival] = [9_000, 3_000].map(|fee_sat| justice(fee_sat).build());
+    let (mut home, mut old) = (rig(), Rig { audit: None, ..rig() });
+    [&mut home, &mut old].into_iter().for_each(|rig| rig.arm(package(&first)));
+    home.answer(Request::Abandon(first.txid()));
+    old.now = home.now;
+    old.mine_the_cheat();
+    old.arm(package(&rival));
+    old.answer(lone(&first));
+    old.restore(&home.backup());
+    assert_eq!(old.state(&rival), None, "known bug repeat-outlasts-its-first-calls-end");
+}

@@ -214,7 +214,8 @@ fn run(seed: u64) -> Result<(), String> {
 fn restores_leave_what_one_node_would_hold() {
     let range = std::env::var("RESTORE_SEEDS").unwrap_or("0..600".into());
     let (start, end) = range.split_once("..").expect("a range");
-    let seeds = start.parse().unwrap()..end.parse().unwrap();
+    let once_failed = [10_343, 11_233, 11_254, 13_642].into_iter().filter(|_| start == "0");
+    let seeds = (start.parse().unwrap()..end.parse().unwrap()).chain(once_failed);
     let failures = Vec::from_iter(seeds.filter_map(|it| Some(format!("{it}: {}", run(it).err()?))));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }

@@ -54,6 +54,8 @@ pub struct Model {
     things: BTreeMap<(Thing, bool), State>,
     /// The first call of each that a bump has ended. To send that again is a repeat too.
     superseded: BTreeMap<(Thing, bool), usize>,
+    /// What has been submitted, and not abandoned since. To fire that repeats its first call.
+    submitted: BTreeSet<(Thing, bool)>,
     pub is_watched: bool,
 }
 
@@ -182,7 +184,12 @@ impl Model {
         for (key, state) in self.things {
             let State::Armed(since) = state else { continue };
             let unfired = if may_be_away(since) { models.clone() } else { Vec::new() };
-            let fired = State::Saved(Saving { first: since, last: now, armed: Some(since) });
+            let first = self.superseded.get(&key).filter(|_| self.submitted.contains(&key));
+            let fired = State::Saved(Saving {
+                first: *first.unwrap_or(&since),
+                last: now,
+                armed: Some(since),
+            });
             models.iter_mut().for_each(|it| _ = it.things.insert(key, fired));
             models.extend(unfired);
         }
@@ -197,6 +204,7 @@ impl Model {
         match call {
             Call::Submit(new, has_cheat) => {
                 let first = self.first_call((new, has_cheat)).unwrap_or(now);
+                self.submitted.insert((new, has_cheat));
                 for (key, state) in self.things.clone() {
                     let bumps = |since: usize| since < first && new.bumps(key.0);
                     let is_ended = match state {
@@ -221,6 +229,7 @@ impl Model {
             Call::Abandon(thing) => {
                 self.things.retain(|(held, _), _| *held != thing);
                 self.superseded.retain(|(held, _), _| *held != thing);
+                self.submitted.retain(|(held, _)| *held != thing);
             }
             Call::Disarm => self.things.retain(|_, state| matches!(state, State::Saved(_))),
             Call::Watch(is_watched) => self.is_watched = is_watched,

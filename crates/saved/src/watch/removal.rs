@@ -1,0 +1,143 @@
+//! What a removal ends in the other store. Only the removal is logged, and each member works out the rest.
+//!
+//! An abandonment is a record, and [ends](crate::calls::firing) the armed rows before it wherever the two meet. Its reply
+//! only waits for those to be cleared away. A disarming is a channel's tombstone, and ends what has fired too late.
+
+use std::collections::BTreeSet;
+
+use ferro_chain::{ChainView, OutPoint, Txid};
+use ferro_wire::Clock;
+
+use super::Watcher;
+use super::adoption::is_needless;
+use super::request::WatchChange;
+use super::row::{Item, Removal, Stamped};
+use crate::catalog::Entry;
+use crate::disk::Store;
+use crate::reconciler::Reconciler;
+use crate::record::{ArmedRows, Fuse, Record, RecordKind};
+use crate::records::Records;
+use crate::{CallId, Ending, Reply, StorageError, Timestamp};
+
+impl Watcher {
+    /// The rows that an abandonment finds as it arrives, if it may find any.
+    pub fn begin_abandonment(
+        &mut self,
+        id: CallId,
+        txid: Txid,
+        records: &Records,
+        clock: Clock,
+    ) -> Result<Option<Box<ArmedRows>>, StorageError> {
+        let mut found = ArmedRows::default();
+        for (slot, row) in self.table.holding(txid, &records.store)? {
+            if let Some(armed) = row.item.armed()
+                && let Ok(arming) = armed.open()
+                && !is_needless((slot, &row), &self.table, records)?
+            {
+                found.fired.push(row.fired(armed, arming, self.table.index_of(slot, &row)));
+                found.premise = armed.premise();
+            }
+        }
+        if self.changes.arms(txid) {
+            self.changes.stamp_waiting(|| records.store.stamps.take(clock));
+            found.pending_index = Some(records.highest_index() + 1);
+        }
+        let is_armed = found.pending_index.is_some() || !found.fired.is_empty();
+        self.abandoning.extend(is_armed.then_some((id, txid)));
+        Ok(is_armed.then(|| Box::new(found)))
+    }
+
+    /// Takes the reply to any call on records, and returns it unless rows must go first.
+    pub fn pass_on(
+        &mut self,
+        (id, reply): (CallId, Reply),
+        records: &Records,
+    ) -> Option<(CallId, Reply)> {
+        let is_saved = matches!(reply, Reply::Abandoned(Ok(())) | Reply::Behind(_));
+        let tombstone = self.abandoning.remove(&id).filter(|_| is_saved).and_then(|txid| {
+            let is_abandonment = |entry: &Entry| entry.kind == RecordKind::Abandonment;
+            let (_, saved) = records.named(txid, is_abandonment).next()?.ok()?;
+            Some(Stamped(Item::Tombstone(Removal::Armed(txid)), Some(saved.timestamp)))
+        });
+        let Some(tombstone) = tombstone else { return Some((id, reply)) };
+        self.changes.clear_away(id, WatchChange::copy(vec![(tombstone, None)]), reply);
+        None
+    }
+
+    /// A member that is behind may have fired what it does not yet know to be disarmed.
+    pub fn may_adopt(&self, record: &Record, store: &Store) -> bool {
+        let funding = record.fuse.as_ref().and_then(|fuse| fuse.funding);
+        funding.filter(|_| record.after.is_some()).is_none_or(|funding| {
+            let disarmed_at = self.disarmed_at(funding, store);
+            disarmed_at.is_ok_and(|at| !at.is_some_and(|at| record.was_asleep_at(at, true)))
+        })
+    }
+
+    /// Looks at the channels that have had a new firing or tombstone. One that cannot be read is left for the next time.
+    pub fn end_disarmed(
+        &mut self,
+        reconciler: &mut Reconciler,
+        chain: &dyn ChainView,
+    ) -> Result<(), StorageError> {
+        reconciler.records.channels_to_check.extend(self.table.just_disarmed.drain(..));
+        let mut result = Ok(());
+        for funding in std::mem::take(&mut reconciler.records.channels_to_check) {
+            if let Err(error) = self.end_firings(funding, reconciler, chain) {
+                reconciler.records.channels_to_check.insert(funding);
+                result = Err(error);
+            }
+        }
+        result
+    }
+
+    fn end_firings(
+        &self,
+        funding: OutPoint,
+        reconciler: &mut Reconciler,
+        chain: &dyn ChainView,
+    ) -> Result<(), StorageError> {
+        let Some(at) = self.disarmed_at(funding, &reconciler.records.store)? else { return Ok(()) };
+        let fired = reconciler.records.catalog.find(Fuse::channel(funding)).map(|(slot, _)| slot);
+        for slot in BTreeSet::from_iter(fired) {
+            let records = &reconciler.records;
+            let Some(entry) = records.catalog.get(slot).filter(|it| it.is_wanted()) else {
+                continue;
+            };
+            let (record, is_unlogged) =
+                (records.get(slot)?, entry.is_parked() && entry.is_of_group);
+            if record.fuse.as_ref().is_none_or(|fuse| fuse.funding != Some(funding))
+                || !record.was_asleep_at(at, is_unlogged)
+            {
+                continue;
+            }
+            let parts = records.remainders_of(slot, &record)?;
+            for slot in parts.into_iter().chain([slot]) {
+                match reconciler
+                    .records
+                    .catalog
+                    .get(slot)
+                    .map(|it| it.is_parked() && it.is_of_group)
+                {
+                    Some(true) => reconciler.end(
+                        slot,
+                        Some(&*reconciler.records.get(slot)?),
+                        Ending::Abandoned,
+                    ),
+                    Some(false) => reconciler.retire(slot, Ending::Abandoned, chain),
+                    None => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A member's own tombstone counts once the log has it, so that all members agree.
+    fn disarmed_at(
+        &self,
+        funding: OutPoint,
+        store: &Store,
+    ) -> Result<Option<Timestamp>, StorageError> {
+        let found = self.table.tombstones_for(Removal::Channel(funding), store)?.into_iter();
+        Ok(found.filter(|(slot, _)| !self.table.is_own(*slot)).map(|(_, row)| row.stamp).max())
+    }
+}
