@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use ferro_gateway::{Config, NodeAddress};
+use ferro_rpc::accounts::Accounts;
 use ferro_rpc::auth::Role;
 use ferro_rpc::client::CallError;
 use ferro_rpc::tls::{CertificateFiles, Trust};
@@ -55,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn check(config: &Config, is_offline: bool) -> anyhow::Result<ExitCode> {
     config.tls.iter().try_for_each(CertificateFiles::check)?;
+    config.accounts.as_deref().map_or(Ok(()), Accounts::check)?;
     let trust = Trust::authorities(config.ca.as_deref())?;
     let nodes = if is_offline { &[][..] } else { &config.nodes };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -67,6 +69,9 @@ fn check(config: &Config, is_offline: bool) -> anyhow::Result<ExitCode> {
         };
         match role {
             Ok(Ok(Role::Operator)) => println!("{rpc}: ok"),
+            Ok(Ok(_)) if config.accounts.is_some() => {
+                fail("`accounts` need this node's `rpc.auth`")
+            }
             Ok(Ok(_)) => println!("{rpc}: ok for wallets. Backups would need its `rpc.auth`"),
             Ok(Err(problem)) => fail(problem),
             Err(error) if error.node_is_down() || error == CallError::TimedOut => {

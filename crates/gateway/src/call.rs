@@ -1,6 +1,7 @@
 //! A client's call, as the gateway passes it on, and what comes back.
 
 use ferro_chain::BlockHash;
+use ferro_rpc::accounts::Account;
 use ferro_rpc::auth::Role;
 use ferro_rpc::client::{CallError, Client, Reply};
 use ferro_rpc::envelope;
@@ -22,6 +23,8 @@ pub struct Call {
     pub method: String,
     pub params: Option<Box<RawValue>>,
     pub role: Role,
+    /// Present if that is a named account.
+    pub account: Option<Account>,
     pub class: Class,
     /// Whether its answer can take many megabytes, so that it should have a request of its own.
     pub may_be_large: bool,
@@ -35,6 +38,7 @@ impl Call {
             method: method.to_owned(),
             params,
             role: Role::Operator,
+            account: None,
             class: Class::Plain,
             may_be_large: false,
         }
@@ -45,13 +49,22 @@ impl Call {
     }
 
     /// A client's call, unless there is no such method or its role does not allow it.
-    pub fn admit(request: envelope::Request, role: Role) -> Result<Self, RpcError> {
+    pub fn admit(
+        request: envelope::Request,
+        (role, account): (Role, Option<Account>),
+    ) -> Result<Self, RpcError> {
         let (access, class) = describe(&request.method)
             .ok_or_else(|| Code::MethodNotFound.because("Method not found"))?;
         role.require(access, &request.method)?;
         let params = request.params.map(ToOwned::to_owned);
-        let call =
-            Self { method: request.method.into_owned(), params, role, class, may_be_large: false };
+        let call = Self {
+            method: request.method.into_owned(),
+            params,
+            role,
+            account,
+            class,
+            may_be_large: false,
+        };
         let class = if call.leaves_pool_out() { Class::Plain } else { class };
         Ok(Self { class, may_be_large: call.asks_for_much(), ..call })
     }
@@ -106,8 +119,8 @@ impl Call {
 
     fn asks_for_much(&self) -> bool {
         match self.method.as_str() {
-            "listspends" | "listatrisk" | "getblock" | "getblockscripts" | "getrawmempool"
-            | "getpoolchanges" => true,
+            "listspends" | "listatrisk" | "listaccounts" | "getblock" | "getblockscripts"
+            | "getrawmempool" | "getpoolchanges" => true,
             "listpackages" => {
                 self.option(0, "txid").is_null() || self.option(0, "snapshot") == true
             }
@@ -127,13 +140,16 @@ impl Call {
                 params.pointer_mut(place)?.get_mut("longpollid").filter(|id| id.is_string())?;
             BlockHash::deserialize(id.take()).ok()
         });
-        (Self { role: self.role, ..Self::new(&self.method, params) }, known)
+        (Self { role: self.role, account: self.account, ..Self::new(&self.method, params) }, known)
     }
 }
 
 /// `client`, in the role of whoever made `calls`. The gateway's own password may be a wallet's, so an
 /// operator's calls name no role.
 pub fn acting_for(client: Client, calls: &[Call]) -> Client {
+    if let Some(account) = calls.iter().find_map(|call| call.account) {
+        return client.with_account(account);
+    }
     match role_of(calls) {
         Role::Operator => client,
         role => client.with_role(role),

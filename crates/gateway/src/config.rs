@@ -38,6 +38,8 @@ pub struct Config {
     pub read_only_auth: Option<String>,
     /// One for the stranger role.
     pub stranger_auth: Option<String>,
+    /// A file of named accounts. The gateway then needs the operator's password of each node.
+    pub accounts: Option<PathBuf>,
     /// How many nodes must have a submission on disk before it is acknowledged. In a group, a majority
     /// always has.
     pub copies: usize,
@@ -114,6 +116,7 @@ impl Config {
         let home = path.parent().unwrap_or(path);
         config.tls = config.tls.map(|tls| tls.within(home));
         config.ca = config.ca.map(|ca| home.join(ca));
+        config.accounts = config.accounts.map(|accounts| home.join(accounts));
         Ok(config)
     }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::extract::{Query, State};
 use axum::routing::get;
-use axum::{Json, Router};
-use ferro_rpc::auth::Role;
+use axum::{Extension, Json, Router};
+use ferro_rpc::auth::Pass;
 use ferro_rpc::dashboard::{GATEWAY_PAGE, RISKS_PER_PAGE, RisksWanted, files};
 use ferro_rpc::error::RpcError;
 use ferro_rpc::info::Status;
@@ -24,13 +24,17 @@ pub fn routes() -> Router<Arc<Gateway>> {
 
 async fn risks(
     State(gateway): State<Arc<Gateway>>,
+    Extension(pass): Extension<Pass>,
     Query(RisksWanted { after }): Query<RisksWanted>,
 ) -> Result<Json<Box<RawValue>>, RpcError> {
     let call = Call::new("listatrisk", json!([after, RISKS_PER_PAGE]));
-    let calls = [Call { role: Role::ReadOnly, ..call }];
+    let calls = [Call { role: pass.role, ..call }];
     reads::statuses(&gateway.group, &calls).await.remove(0).map(Json)
 }
 
-async fn status(State(gateway): State<Arc<Gateway>>) -> Json<Status> {
-    Json(report::status(&gateway).await)
+async fn status(
+    State(gateway): State<Arc<Gateway>>,
+    Extension(pass): Extension<Pass>,
+) -> Json<Status> {
+    Json(report::status(&gateway, pass.role).await)
 }

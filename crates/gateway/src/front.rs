@@ -7,7 +7,7 @@ use std::vec;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use ferro_rpc::auth::Role;
+use ferro_rpc::auth::{Pass, Role};
 use ferro_rpc::envelope::{Body, Replies};
 use ferro_rpc::error::{Code, RpcError};
 use ferro_rpc::limit::may_go_on;
@@ -29,6 +29,7 @@ const BYTES_AT_ONCE: usize = 1 << 20;
 
 /// Answers a `POST /`. Each call sees the effects of those before it.
 pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response {
+    let caller = (role, request.extensions().get::<Pass>().and_then(|pass| pass.account));
     let requests = gateway.requests.lock().expect("a panic ends the process").clone();
     let Upload { body, room, elements } = match requests.read(request, role).await {
         Ok(read) => read,
@@ -38,7 +39,8 @@ pub async fn answer(gateway: &Gateway, role: Role, request: Request) -> Response
     let decode = move || {
         let Body { is_batch, calls } = Body::parse(&body);
         let (envelopes, requests): (_, Vec<_>) = calls.into_iter().unzip();
-        let calls = Vec::from_iter(requests.into_iter().map(|request| Call::admit(request?, role)));
+        let calls =
+            Vec::from_iter(requests.into_iter().map(|request| Call::admit(request?, caller)));
         (Replies::new(is_batch, envelopes, &budget).keeping(elements), calls)
     };
     let (mut replies, calls) = match is_long {
@@ -83,6 +85,9 @@ async fn carry_out(
             outcomes
         }
         Class::Status => reads::statuses(group, calls).await,
+        Class::Exact if calls[0].method == "listaccounts" => {
+            vec![list_accounts(gateway, &calls[0]).await]
+        }
         Class::Exact => reads::exact(group, calls).await,
         Class::Plain => reads::plain(group, calls).await,
         Class::Template => vec![reads::template(group, &calls[0]).await],
@@ -92,12 +97,21 @@ async fn carry_out(
     }
 }
 
+/// The nodes have the totals, and the gateway the names.
+async fn list_accounts(gateway: &Gateway, call: &Call) -> Outcome {
+    let json = reads::exact(&gateway.group, std::slice::from_ref(call)).await.remove(0)?;
+    let Some(accounts) = &gateway.accounts else { return Ok(json) };
+    let listing =
+        serde_json::from_str(json.get()).map_err(|why| Code::Internal.because(why.to_string()))?;
+    Ok(raw(&accounts.complete(listing, call.role.viewer(call.account))))
+}
+
 async fn answer_locally(gateway: &Gateway, call: &Call) -> Outcome {
     let takes_nothing = |name| Signature { name, params: &[] }.line_up(call.params.as_deref());
     match call.method.as_str() {
         "getstatus" => {
             takes_nothing("getstatus")?;
-            Ok(raw(&report::status(gateway).await))
+            Ok(raw(&report::status(gateway, call.role).await))
         }
         "stop" => {
             takes_nothing("stop")?;

@@ -29,10 +29,12 @@ mod view;
 use std::io;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use axum::routing::get;
+use ferro_rpc::auth::Pass;
 use ferro_rpc::events::Filter;
 use ferro_rpc::server;
 use tokio::net::TcpListener;
@@ -73,20 +75,21 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
         .merge(dashboard::routes())
         .with_state(gateway.clone());
     let (certificate, budget) = (gateway.certificate.clone(), gateway.budget.clone());
+    let authenticator = config.authenticator()?.with_accounts(gateway.accounts.clone());
     let answer = move |(), role, request| {
         let gateway = gateway.clone();
         async move { front::answer(&gateway, role, request).await }
     };
-    server::serve(listener, certificate, config.authenticator()?, answer, routes, budget, stopping)
-        .await;
+    server::serve(listener, certificate, authenticator, answer, routes, budget, stopping).await;
     tracing::info!("stopped");
     Ok(())
 }
 
 async fn stream(
     State(gateway): State<Arc<Gateway>>,
+    Extension(pass): Extension<Pass>,
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Response {
-    gateway.events.log.stream(&headers, filter, gateway.stopping.clone())
+    gateway.events.log.stream(&headers, filter.for_client(pass), gateway.stopping.clone())
 }

@@ -7,6 +7,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
+use ferro_rpc::accounts::Accounts;
+use ferro_rpc::auth::Role;
 use ferro_rpc::info::{MemberInfo, MemberState, MemberStatus, Status};
 use ferro_rpc::tls::Certificate;
 use ferro_rpc::version;
@@ -35,10 +37,12 @@ pub async fn health(State(gateway): State<Arc<Gateway>>) -> (StatusCode, Json<Va
 }
 
 /// Asks every member for its figures. One that is slow to answer is shown without.
-pub async fn status(gateway: &Gateway) -> Status {
+pub async fn status(gateway: &Gateway, role: Role) -> Status {
     let group = &gateway.group;
     let ask = async |at| {
         let client = group.client(at).with_timeout(group.silence());
+        // A wallet hears only of its own account's risks.
+        let client = if role == Role::Wallet { client.with_role(role) } else { client };
         group.while_up(at, client.call::<Status>("getstatus", ())).await.ok()?.node
     };
     let (figures, view) = (join_all((0..group.count()).map(ask)).await, group.view(View::clone));
@@ -103,6 +107,10 @@ fn diagnose(gateway: &Gateway, view: &View) -> (&'static str, Vec<String>) {
     warnings.extend(risks(group, view));
     warnings.extend(gateway.certificate.iter().flat_map(Certificate::warnings));
     warnings.extend(gateway.trust.warning());
+    // Anybody can read this, and the reason may quote a password.
+    if gateway.accounts.as_ref().and_then(Accounts::warning).is_some() {
+        warnings.push("a new list of accounts was refused, and the log says why".into());
+    }
     match failure(gateway, view) {
         Some(failure) => ("failing", [warnings, vec![failure]].concat()),
         None => (if warnings.is_empty() { "ok" } else { "degraded" }, warnings),

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
+use ferro_rpc::accounts::Accounts;
 use ferro_rpc::error::Code;
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
@@ -20,6 +21,7 @@ pub struct Gateway {
     pub events: Events,
     pub certificate: Option<Certificate>,
     pub trust: Trust,
+    pub accounts: Option<Accounts>,
     pub requests: Mutex<Arc<Requests>>,
     /// For the replies that come from the nodes, and those that go to clients.
     pub budget: Budget,
@@ -47,9 +49,21 @@ impl Gateway {
             .transpose()
             .map_err(io::Error::other)?;
         let trust = Trust::authorities(config.ca.as_deref()).map_err(io::Error::other)?;
+        let accounts =
+            config.accounts.as_deref().map(Accounts::load).transpose().map_err(io::Error::other)?;
         let (events, budget) = (Events::new(config.nodes.len()), Budget::default());
         let group = Arc::new(Group::new(config, &trust, &budget).map_err(io::Error::other)?);
-        Ok(Self { group, events, certificate, trust, requests, budget, changes, stopping })
+        Ok(Self {
+            group,
+            events,
+            certificate,
+            trust,
+            accounts,
+            requests,
+            budget,
+            changes,
+            stopping,
+        })
     }
 
     /// A node takes requests of this length, as a builder does for `submitblock`.

@@ -111,6 +111,8 @@ pub enum Call {
     },
     /// Describe the latest saved package that holds this txid.
     PackageStatus(Txid),
+    /// The same among those that one account is shown.
+    OwnStatus(crate::Submitter, Txid),
     /// List the saved packages that would not make the next block.
     AtRisk(crate::RiskQuery),
     /// Stop saving every package that holds this txid. Pools keep them.
@@ -122,6 +124,8 @@ pub enum Call {
     Routed(Routing, Box<Call>),
     /// A `Submit`, `Test` or `RememberParent` from a stranger. Its record has a quota of its own, and changes no wallet's.
     FromStranger(Box<Call>),
+    /// A call that saves, tests, watches or arms for a named account, within its own quota.
+    FromAccount(crate::Submitter, crate::Allowance, Box<Call>),
     /// A `Submit`, `Ladder` or `Arm` with a label or a deadline.
     Noted(std::sync::Arc<crate::Memo>, Box<Call>),
     /// Save a record that some node has listed, whether or not the pool takes it now.

@@ -40,7 +40,7 @@ export class Risks {
     const nothing = turns.previous ? "There are no more." : "Nothing is at risk.";
     show(this.root.querySelector(".body"), records.length === 0 ? empty(nothing) : table([
       // A label is a customer's, and must not turn the text around it.
-      ["Label", "label", ({ label }) => (label ? html("bdi", {}, label) : span("quiet", "–"))],
+      ["Label", "label", name],
       ["Package", "", ({ txids }) => this.name(txids.at(-1))],
       ["Deadline", "", (it) => deadline(it, height)],
       ["sat/vB", "number", ({ feerate }) => rate(feerate)],
@@ -50,6 +50,11 @@ export class Risks {
     ], records));
   }
 }
+
+const name = ({ label, account }) => [
+  account && span("quiet", `account ${account} `),
+  label ? html("bdi", {}, label) : !account && span("quiet", "–"),
+];
 
 function summary({ at_risk, missed, armed_under_price, going_price, may_be_stale }) {
   return [

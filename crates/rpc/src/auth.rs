@@ -6,9 +6,12 @@ use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
+use axum::http::{HeaderMap, StatusCode};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use subtle::ConstantTimeEq;
 
+use crate::accounts::{ACCOUNT_HEADER, Account, Accounts, Token, token_of};
+use crate::roles::Denial;
 pub use crate::roles::{Access, ByRole, ROLE_HEADER, Role};
 
 const COOKIE_PREFIX: &str = "__cookie__:";
@@ -35,6 +38,45 @@ impl fmt::Debug for Auth {
 pub struct Authenticator {
     /// The credentials as a client encodes them, so that nothing is decoded for each request.
     tokens: Vec<(String, Role)>,
+    accounts: Option<Accounts>,
+}
+
+/// Who makes one request. A server finds it among the request's extensions.
+#[derive(Clone)]
+pub struct Pass {
+    /// What it may do.
+    pub role: Role,
+    /// Present if that is [`Role::Account`].
+    pub account: Option<Account>,
+    /// Where its password was found, if that can be taken back.
+    listed: Option<(Accounts, Token)>,
+}
+
+impl Pass {
+    /// See [`Role::viewer`].
+    pub fn viewer(&self) -> Option<u32> {
+        self.role.viewer(self.account)
+    }
+
+    /// Whether its password would still let it in as the same.
+    pub fn is_valid(&self) -> bool {
+        let id = |account: Option<Account>| account.map(|it| it.id);
+        self.listed.as_ref().is_none_or(|(list, token)| id(list.find(token)) == id(self.account))
+    }
+
+    /// Who a request with these `headers` acts as.
+    pub(crate) fn lowered_by(self, headers: &HeaderMap) -> Result<Self, Denial> {
+        let role = self.role.lowered_by(headers)?;
+        let named = || headers.get(ACCOUNT_HEADER)?.to_str().ok()?.parse().ok();
+        let account = match role {
+            Role::Account => Some(self.account.or_else(named).ok_or((
+                StatusCode::BAD_REQUEST,
+                "Ferro-Account must have an account's id and its three quotas\n",
+            ))?),
+            _ => None,
+        };
+        Ok(Self { role, account, ..self })
+    }
 }
 
 impl Authenticator {
@@ -44,7 +86,7 @@ impl Authenticator {
             Auth::Password(credentials) => BASE64_STANDARD.encode(credentials),
             Auth::Cookie(path) => BASE64_STANDARD.encode(make_cookie(path)?),
         };
-        Ok(Self { tokens: vec![(token, Role::Operator)] })
+        Ok(Self { tokens: vec![(token, Role::Operator)], accounts: None })
     }
 
     /// Also lets in this `user:password`, in `role`.
@@ -53,7 +95,25 @@ impl Authenticator {
         self
     }
 
-    /// Whom `authorization` lets in. Takes the same time wherever a guess first differs.
+    /// Also lets in these.
+    pub fn with_accounts(self, accounts: Option<Accounts>) -> Self {
+        Self { accounts, ..self }
+    }
+
+    /// Whom `authorization` lets in. An account gains nothing by having another role's password.
+    pub(crate) fn pass(&self, authorization: &[u8]) -> Option<Pass> {
+        let listed = self.accounts.as_ref().and_then(|accounts| {
+            let (scheme, given) = authorization.split_at_checked("Basic ".len())?;
+            let token =
+                scheme.eq_ignore_ascii_case(b"Basic ").then(|| token_of(given.trim_ascii()))?;
+            let (account, listed) = (Some(accounts.find(&token)?), Some((accounts.clone(), token)));
+            Some(Pass { role: Role::Account, account, listed })
+        });
+        listed
+            .or_else(|| Some(Pass { role: self.role(authorization)?, account: None, listed: None }))
+    }
+
+    /// The same among the passwords of the settings. Takes the same time wherever a guess first differs.
     pub fn role(&self, authorization: &[u8]) -> Option<Role> {
         let (scheme, given) = authorization.split_at_checked("Basic ".len())?;
         let is_given = |token: &str| bool::from(given.trim_ascii().ct_eq(token.as_bytes()));

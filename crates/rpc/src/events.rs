@@ -26,6 +26,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use crate::auth::Pass;
 use crate::turnstile::Turnstile;
 
 const MAX_EVENTS: usize = 1 << 17;
@@ -57,16 +58,35 @@ pub trait Logged: Clone + Send + Sync + 'static {
     fn size_bytes(&self) -> usize;
     /// Whether a client that follows this transaction should hear of it.
     fn concerns(&self, txid: &Txid) -> bool;
+    /// The id of the account that it concerns, unless it concerns all.
+    fn account(&self) -> Option<u32> {
+        None
+    }
     /// Its name, and its JSON on one line.
     fn describe(self) -> (String, Pieces);
 }
 
 /// The query of a request for a stream.
-#[derive(Debug, Default, Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Filter {
     /// Only packages that this transaction names.
     txid: Option<Txid>,
+    #[serde(skip)]
+    pass: Option<Pass>,
+}
+
+impl Filter {
+    /// Also leaves out what this client is not shown, and ends the stream once its password is taken back.
+    pub fn for_client(self, pass: Pass) -> Self {
+        Self { pass: Some(pass), ..self }
+    }
+
+    fn picks(&self, event: &impl Logged) -> bool {
+        let viewer = self.pass.as_ref().and_then(Pass::viewer);
+        viewer.zip(event.account()).is_none_or(|(viewer, owner)| viewer == owner)
+            && self.txid.is_none_or(|txid| event.concerns(&txid))
+    }
 }
 
 /// The latest events. Clones share them.
@@ -216,6 +236,7 @@ impl<E: Logged> Cursor<E> {
         let keep_alive_at = Instant::now() + KEEP_ALIVE;
         loop {
             self.turnstile.pass().await;
+            self.filter.pass.as_ref().is_none_or(Pass::is_valid).then_some(())?;
             let chunk = self.take_turn();
             if !chunk.is_empty() {
                 return Some(chunk.into());
@@ -262,10 +283,7 @@ impl<E: Logged> Cursor<E> {
             }
             Next::Event(event) => {
                 self.position += 1;
-                self.filter
-                    .txid
-                    .is_none_or(|txid| event.concerns(&txid))
-                    .then(|| event.describe())?
+                self.filter.picks(&event).then(|| event.describe())?
             }
         };
         Some(Box::new(whole(format!("id: {}\nevent: {name}\ndata: ", self.position)).chain(data)))

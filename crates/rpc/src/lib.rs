@@ -9,6 +9,7 @@
 //! The [`client`] is the other end, and [`tls`] encrypts both.
 
 mod accept_queue;
+pub mod accounts;
 pub mod auth;
 pub mod client;
 pub mod dashboard;
@@ -24,6 +25,7 @@ pub mod limit;
 pub mod methods;
 pub mod params;
 pub mod refusal;
+mod renewal;
 pub mod requests;
 mod roles;
 pub mod route;

@@ -2,6 +2,7 @@
 
 use axum::http::{HeaderMap, StatusCode};
 
+use crate::accounts::Account;
 use crate::error::{Code, RpcError};
 
 /// A request's header that names a lesser [`Role`] than its password's, for servers that pass on
@@ -18,6 +19,8 @@ pub enum Role {
     Operator,
     /// Saves packages and ladders, and gives them up.
     Wallet,
+    /// The same for one of the operator's customers, who sees nothing else of the node's own.
+    Account,
     /// Watches the node, and changes nothing.
     ReadOnly,
     /// Anybody at all, through a public server.
@@ -29,12 +32,16 @@ pub enum Role {
 pub enum Access {
     /// Reads the chain or the pool, which any peer can do too.
     Public,
-    /// Reads what is this node's own, such as its links or the status of a saved package.
+    /// Reads what is this node's own, such as its links.
     Read,
+    /// Reads how saved packages stand. A wallet or an account is shown only its own.
+    Records,
     /// Submits transactions.
     Broadcast,
     /// Saves a ladder, or ends a record.
     Wallet,
+    /// Asks a group for another leader, as a gateway does.
+    Routing,
     /// Steers the node, or reads or writes whole records, with the rungs that are not shown yet.
     Operator,
 }
@@ -42,12 +49,14 @@ pub enum Access {
 impl Access {
     /// The allow list.
     pub fn roles(self) -> &'static [Role] {
-        use Role::{Operator, ReadOnly, Stranger, Wallet};
+        use Role::{Account, Operator, ReadOnly, Stranger, Wallet};
         match self {
-            Self::Public => &[Operator, Wallet, ReadOnly, Stranger],
+            Self::Public => &[Operator, Wallet, Account, ReadOnly, Stranger],
             Self::Read => &[Operator, Wallet, ReadOnly],
-            Self::Broadcast => &[Operator, Wallet, Stranger],
-            Self::Wallet => &[Operator, Wallet],
+            Self::Records => &[Operator, Wallet, Account, ReadOnly],
+            Self::Broadcast => &[Operator, Wallet, Account, Stranger],
+            Self::Wallet => &[Operator, Wallet, Account],
+            Self::Routing => &[Operator, Wallet],
             Self::Operator => &[Operator],
         }
     }
@@ -62,6 +71,11 @@ impl Role {
     /// Whether it saves nothing of the operator's, so that its callers must never be in a wallet's way.
     pub fn is_outsider(self) -> bool {
         !self.may(Access::Wallet)
+    }
+
+    /// The id of the only account whose records it is shown, if it is not shown all.
+    pub fn viewer(self, account: Option<Account>) -> Option<u32> {
+        matches!(self, Self::Wallet | Self::Account).then(|| account.map_or(0, |it| it.id))
     }
 
     /// Refuses a call of `method` unless this role has `access`.
@@ -80,11 +94,14 @@ impl Role {
         let Some(named) = headers.get(ROLE_HEADER) else { return Ok(self) };
         let named = named.to_str().ok().and_then(|name| name.parse().ok()).ok_or((
             StatusCode::BAD_REQUEST,
-            "Ferro-Role must be operator, wallet, read-only or stranger\n",
+            "Ferro-Role must be operator, wallet, account, read-only or stranger\n",
         ))?;
         let is_included = match self {
             Self::Operator => true,
-            Self::Wallet => named != Self::Operator,
+            Self::Wallet => named != Self::Operator && named != Self::Account,
+            // A server that acts as a wallet need not know that its password is an account's.
+            Self::Account if named == Self::Wallet => return Ok(self),
+            Self::Account => named == self || named == Self::Stranger,
             Self::ReadOnly | Self::Stranger => named == self,
         };
         let beyond = (StatusCode::FORBIDDEN, "This password does not include that Ferro-Role\n");
@@ -132,7 +149,13 @@ mod tests {
                 let mut headers = HeaderMap::new();
                 headers.insert(ROLE_HEADER, named.to_string().parse().unwrap());
                 let gains = accesses.iter().any(|&access| named.may(access) && !held.may(access));
-                assert_eq!(held.lowered_by(&headers).ok(), (!gains).then_some(named));
+                let wanted = match (held, named) {
+                    // That would be another's records.
+                    (Role::Wallet, Role::Account) => None,
+                    (Role::Account, Role::Wallet) => Some(held),
+                    _ => (!gains).then_some(named),
+                };
+                assert_eq!(held.lowered_by(&headers).ok(), wanted);
             }
         }
     }

@@ -28,7 +28,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::accept_queue::AcceptQueue;
-use crate::auth::{Access, Authenticator, Role};
+use crate::auth::{Access, Authenticator, Pass, Role};
 use crate::files::{room_for_clients, room_for_strangers};
 use crate::half_close::{Exchange, HalfOpen};
 use crate::handshakes::{self, Stream};
@@ -161,10 +161,20 @@ fn responder<C: Clone, F: Future<Output = Response> + Send + 'static>(
 ) -> impl Fn(&Caller, &C, Request<Incoming>) -> BoxFuture<'static, Response> + Clone {
     let routes = TowerToHyperService::new(routes.fallback(NO_SUCH_PATH));
     let authenticator = Arc::new(authenticator);
-    move |caller: &Caller, context: &C, request: Request<Incoming>| {
+    move |caller: &Caller, context: &C, mut request: Request<Incoming>| {
+        let pass = admit(&authenticator, caller, request.headers());
+        let pass = pass.map(|pass| pass.lowered_by(request.headers()));
+        let role = pass.map(|pass| {
+            let (role, pass) = pass.map(|pass| (pass.role, pass))?;
+            // Most calls need only their role, and are spared the allocation.
+            if pass.account.is_some() || request.method() != Method::POST {
+                request.extensions_mut().insert(pass);
+            }
+            Ok::<_, Denial>(role)
+        });
         let (method, path) = (request.method(), request.uri().path());
-        let role = admit(&authenticator, caller, request.headers());
-        match role.map(|role| role.lowered_by(request.headers())) {
+        let needed = if path == "/events" { Access::Records } else { Access::Read };
+        match role {
             // `/health` is open, because the probes that ask it rarely carry credentials, and it
             // shows nothing private.
             _ if path == "/health" => routes.call(request).map(|Ok(response)| response).boxed(),
@@ -173,7 +183,7 @@ fn responder<C: Clone, F: Future<Output = Response> + Send + 'static>(
             Some(Ok(role)) if method == Method::POST && is_rpc_path(path) => {
                 call(context.clone(), role, request.map(Body::new)).boxed()
             }
-            Some(Ok(role)) if role.may(Access::Read) => {
+            Some(Ok(role)) if role.may(needed) => {
                 routes.call(request).map(|Ok(response)| response).boxed()
             }
             Some(Ok(_)) => ready(ONLY_CALLS.into_response()).boxed(),
@@ -238,9 +248,9 @@ fn is_rpc_path(path: &str) -> bool {
 }
 
 /// Decided from the head alone, so that a stranger's body is never kept.
-fn admit(authenticator: &Authenticator, caller: &Caller, headers: &HeaderMap) -> Option<Role> {
+fn admit(authenticator: &Authenticator, caller: &Caller, headers: &HeaderMap) -> Option<Pass> {
     caller.note_request();
-    authenticator.role(headers.get(AUTHORIZATION)?.as_bytes()).inspect(|_| caller.admit())
+    authenticator.pass(headers.get(AUTHORIZATION)?.as_bytes()).inspect(|_| caller.admit())
 }
 
 /// A stranger gets one answer on each connection, and so does a client that is in a newcomer's way.

@@ -103,7 +103,15 @@ impl Context<'_> {
         }
     }
 
-    /// The same for all of a record.
+    /// Fails while the group has such a member, for `what` cannot do without its new fields.
+    pub(crate) fn require_upgrade(&self, what: &str) -> Result<(), crate::StorageError> {
+        let is_upgraded = self.log.as_deref().is_none_or(|log| log.is_upgraded());
+        let error =
+            || crate::StorageError::Failed(format!("{what} need every member to be upgraded"));
+        is_upgraded.then_some(()).ok_or_else(error)
+    }
+
+    /// Drops the same from all of a record.
     pub(super) fn fit_record_to_group(&self, record: &mut Record) {
         self.fit_to_group(&mut record.goal, &mut record.sightings);
         if self.log.as_deref().is_some_and(|log| !log.is_upgraded()) {

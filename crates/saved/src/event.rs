@@ -22,6 +22,8 @@ pub struct Event {
     pub txids: Arc<[Txid]>,
     /// Every child of a ladder. A client may know the ladder by any of them.
     pub children: Option<Arc<[Txid]>>,
+    /// Whose package or watch it is.
+    pub owner: crate::Submitter,
     /// What happened.
     pub kind: EventKind,
 }

@@ -15,8 +15,17 @@ pub struct StatusQuery {
     pub id: CallId,
     /// The transaction that it asks about.
     pub txid: Txid,
+    /// The account that asks, unless it may see all.
+    pub viewer: Option<crate::Submitter>,
     /// When it is answered at the latest, if it has had to wait before.
     pub until: Moment,
+}
+
+impl StatusQuery {
+    /// One that has yet to wait.
+    pub fn new(id: CallId, txid: Txid, viewer: Option<crate::Submitter>) -> Self {
+        Self { id, txid, viewer, until: Moment::NEVER }
+    }
 }
 
 /// The questions about ladders whose climbs are being written, with the keys of their record states. The network is

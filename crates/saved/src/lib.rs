@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `stamps`, `seen`, `reached`, `memo`, `record`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `shared` | The large undone ancestors, once for all records. |
@@ -31,6 +31,7 @@
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
 
+mod account;
 mod ancestors;
 #[cfg(any(test, feature = "audit"))]
 mod audit;
@@ -96,7 +97,7 @@ mod watch;
 mod watching;
 mod work_queue;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ferro_chain::{BlockReader, ChainView, Tx, Txid, UndoneTxs};
@@ -106,6 +107,7 @@ use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::heartbeats::Round;
 use ferro_wire::{Clock, Moment};
 
+pub use account::{Allowance, Submitter, Usage};
 #[cfg(any(test, feature = "audit"))]
 pub use audit::{Audit, Disagreement};
 pub use cache::Effect;
@@ -136,7 +138,6 @@ pub use log::Log;
 pub use memo::{BadClaim, BadLabel, Claim, Deadline, Label, Memo};
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};
-pub use record::Submitter;
 pub use record::{PackageId, RecordKind};
 use records::Records;
 pub use risk::{AtRisk, Hazard, RiskPage, RiskQuery, RiskStats, Rungs, Warning};
@@ -228,14 +229,26 @@ impl Saved {
         mut sequence: Sequence,
         cx: &mut Context<'_>,
     ) {
+        let mut owner = sequence.submitter;
         if let Request::Import(import) = &request {
+            owner = import.body.record.submitter;
             self.reconciler.records.store.stamps.follow_import(import.body.record.timestamp);
         }
-        if sequence.submitter == Submitter::Stranger {
+        if owner.account().is_some()
+            && let Err(error) = cx.require_upgrade("accounts")
+        {
+            return self.calls.fail_at_once(id, &request, error);
+        }
+        if !sequence.submitter.is_wallet() {
             return self.enter_as_stranger(id, request, sequence, cx);
         }
         if let Request::Abandon(txid) = request {
-            match self.watcher.begin_abandonment(id, txid, &self.reconciler.records, cx.clock) {
+            match self.watcher.begin_abandonment(
+                id,
+                (txid, owner),
+                &self.reconciler.records,
+                cx.clock,
+            ) {
                 Ok(armed) => sequence.armed = armed,
                 Err(error) => return self.calls.fail_at_once(id, &request, error),
             }
@@ -428,9 +441,19 @@ impl Saved {
         txid: Txid,
         cx: &mut Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
+        self.status_for(None, txid, cx)
+    }
+
+    /// The same among the records that `viewer` [is shown](Submitter::is_shown_to).
+    pub fn status_for(
+        &mut self,
+        viewer: Option<Submitter>,
+        txid: Txid,
+        cx: &mut Context<'_>,
+    ) -> Result<Option<LocalStatus>, StorageError> {
         self.held_events.review_soon();
-        let ordinary = status::status(&mut self.reconciler, txid, cx)?;
-        Ok(self.later_armed_status(txid, ordinary.as_ref(), cx)?.or(ordinary))
+        let ordinary = status::status(&mut self.reconciler, (txid, viewer), cx)?;
+        Ok(self.later_armed_status((txid, viewer), ordinary.as_ref(), cx)?.or(ordinary))
     }
 
     /// Keeps a question while the climb in its `answer` is being written, and returns whether it has.
@@ -490,6 +513,19 @@ impl Saved {
         let stats = self.reconciler.records.stats();
         let parked = stats.parked + self.watcher.own_count() as u64;
         SavedStats { parked, missed_wakeups: self.schedule.missed_wakeups(), ..stats }
+    }
+
+    /// What each account has that has ever had anything in this run, and that `viewer` is shown.
+    pub fn usages(&self, viewer: Option<Submitter>) -> BTreeMap<Submitter, Usage> {
+        let (records, rows) = (&self.reconciler.records.catalog.usages, self.watcher.census());
+        let usage = |owner| (owner, records.of(owner).with_rows(rows.usage(owner)));
+        match viewer {
+            Some(own) => [usage(own)].into(),
+            None => {
+                let owners = records.owners().chain(rows.owners()).chain([Submitter::WALLET]);
+                owners.filter(|owner| owner.is_wallet()).map(usage).collect()
+            }
+        }
     }
 
     /// Tells this store from every other.

@@ -16,7 +16,7 @@ use super::disk::format::{Body, RecordState};
 use super::event::Ending;
 use super::ladder::goal::Goal;
 use super::reconciler::Reconciler;
-use super::record::{PackageId, RecordKind, Terms};
+use super::record::{PackageId, RecordKind, Submitter, Terms};
 use super::shared::SharedView;
 use super::stamps::Timestamp;
 use super::status::PackageState;
@@ -44,6 +44,8 @@ pub struct Query {
     pub ids: Option<BTreeSet<PackageId>>,
     /// Only those that this txid names.
     pub txid: Option<Txid>,
+    /// Only those that this account is shown.
+    pub viewer: Option<Submitter>,
 }
 
 /// A page that is being gathered.
@@ -74,6 +76,8 @@ pub struct Listed {
     pub ending: Option<Ending>,
     /// Which call made it.
     pub kind: RecordKind,
+    /// Whose it is.
+    pub submitter: Submitter,
     /// Its state at its last reconciliation, or `None` if it is idle or is an abandonment. One that has
     /// not been reconciled since a restart counts as waiting.
     pub state: Option<PackageState>,
@@ -202,6 +206,7 @@ impl Query {
     fn picks(&self, entry: &Entry) -> bool {
         (self.with_superseded || !entry.is_hidden())
             && !entry.is_in_doubt
+            && entry.submitter.is_shown_to(self.viewer)
             && self.ids.as_ref().is_none_or(|ids| ids.contains(&entry.id))
             && self.states.as_ref().is_none_or(|states| states.contains(&state_of(entry)))
     }
@@ -255,7 +260,7 @@ impl Listed {
         source: Source,
         shared: &SharedView,
     ) -> Self {
-        let Entry { id, timestamp, kind, priority, .. } = *entry;
+        let Entry { id, timestamp, kind, submitter, priority, .. } = *entry;
         let ending = match (entry.is_abandoned, entry.is_superseded) {
             (true, _) => Some(Ending::Abandoned),
             (_, is_superseded) => is_superseded.then_some(Ending::Superseded),
@@ -268,6 +273,7 @@ impl Listed {
             timestamp,
             ending,
             kind,
+            submitter,
             state,
             priority,
             ladder: None,

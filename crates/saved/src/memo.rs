@@ -9,6 +9,8 @@ use ferro_chain::{OutPoint, Txid};
 use ferro_linearize::FeeRate;
 use ferro_wire::{Reader, WireError, Writer};
 
+use crate::Submitter;
+
 /// Room for an outpoint in hex, and a customer's name.
 const MAX_LABEL_BYTES: usize = 128;
 
@@ -152,8 +154,10 @@ impl Memo {
 
 impl Claim {
     /// What its slot is indexed under. No transaction has this id.
-    pub(crate) fn key(&self) -> Txid {
-        let hash = sha256(&[b"slot", self.slot.0.as_bytes()]);
+    pub(crate) fn key(&self, owner: Submitter) -> Txid {
+        // No name has the byte that parts it from an account's id.
+        let account = owner.account().map(|id| [&[0][..], &id.to_le_bytes()].concat());
+        let hash = sha256(&[b"slot", self.slot.0.as_bytes(), &account.unwrap_or_default()]);
         Reader::new(&hash).txid().expect("a hash has 32 bytes")
     }
 }

@@ -10,6 +10,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
 use smallvec::{SmallVec, smallvec};
 
+pub use super::account::Submitter;
 use super::disk::sightings::Sightings;
 use super::ladder::goal::Goal;
 use super::memo::{Label, Memo};
@@ -35,16 +36,6 @@ pub enum RecordKind {
     Ladder,
     /// The end of every earlier record that has a certain member.
     Abandonment,
-}
-
-/// Who made a call. Neither's records end or change the other's, but a wallet can abandon any.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Submitter {
-    /// Anybody at all, through a public server. A channel's counterparty may be one.
-    Stranger,
-    /// One of the node's own wallets, or its operator.
-    #[default]
-    Wallet,
 }
 
 /// What a call saved. Where it stands now is not part of it: that is worked out from the chain and
@@ -141,6 +132,7 @@ pub(crate) struct Fired {
     pub children: Vec<Tx>,
     pub goal: Goal,
     pub memo: Option<Arc<Memo>>,
+    pub submitter: Submitter,
     /// Other witnesses for those, from earlier armings.
     pub twins: Vec<Tx>,
     pub fuse: Fuse,
@@ -251,7 +243,7 @@ impl Record {
             after: None,
             lost_after: 0,
             is_imported: false,
-            submitter: Submitter::Wallet,
+            submitter: Submitter::WALLET,
             terms,
             goal: Goal::Rung,
             members,
@@ -322,7 +314,9 @@ impl Record {
     /// A repeat of an earlier call means nothing new, and a payment from the fee coin is only a rival. So a bump
     /// must spend from each of those parents. If none is known, any coin may be the one at stake.
     pub(super) fn may_end_armed(&self, armed: &Self, awaited: &[Txid]) -> bool {
-        if self.kind() == RecordKind::Abandonment {
+        if self.submitter != armed.submitter {
+            return false;
+        } else if self.kind() == RecordKind::Abandonment {
             return self.timestamp > armed.called_at();
         }
         let spent = BTreeSet::from_iter(self.all_txs().flat_map(Tx::outpoints));
@@ -479,7 +473,8 @@ impl Record {
         let premise = self.premise.as_ref().map(|premise| premise.coin);
         let coins = self.all_txs().flat_map(Tx::outpoints).chain(premise);
         let channel = self.fuse.as_ref().and_then(|fuse| fuse.funding).map(Fuse::channel);
-        let slot = self.memo.as_ref().and_then(|memo| Some(memo.claim.as_ref()?.key()));
+        let slot =
+            self.memo.as_ref().and_then(|memo| Some(memo.claim.as_ref()?.key(self.submitter)));
         txids.chain(slot).map(Subject::Tx).chain(coins.map(Subject::Coin)).chain(channel)
     }
 
@@ -534,7 +529,8 @@ impl Record {
         txids[..self.members.len()].sort_unstable();
         let mut bytes: SmallVec<_> = smallvec![self.rungs().len() as u8, self.members.len() as u8];
         txids.iter().for_each(|txid| bytes.extend_from_slice(txid.as_ref()));
-        bytes.extend((self.submitter == Submitter::Stranger).then_some(1));
+        bytes.extend((!self.submitter.is_wallet()).then_some(1));
+        bytes.extend(self.submitter.account().into_iter().flat_map(u32::to_le_bytes));
         bytes
     }
 }

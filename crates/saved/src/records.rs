@@ -15,7 +15,7 @@ use super::catalog::{Catalog, Entry, RecordSlot, SavedStats};
 use super::disk::format::{Body, RecordState, Serial};
 use super::disk::{SavedReader, Store};
 use super::limits::Size;
-use super::record::{Record, RecordKind};
+use super::record::{Record, RecordKind, Submitter};
 use super::settings::SavedSettings;
 use super::shared::SharedAncestors;
 use super::supersede::supersedes;
@@ -170,7 +170,13 @@ impl Records {
         let rank = |entry: &Entry| {
             let goes_on =
                 entry.is_remainder && entry.kind == RecordKind::Ladder && !entry.is_conflicted();
-            (entry.submitter, entry.timestamp, goes_on, !entry.is_remainder, entry.serial)
+            (
+                entry.submitter.is_wallet(),
+                entry.timestamp,
+                goes_on,
+                !entry.is_remainder,
+                entry.serial,
+            )
         };
         let mut found: Vec<_> = found.map(|(slot, entry)| (rank(entry), slot)).collect();
         found.sort_unstable();
@@ -207,10 +213,14 @@ impl Records {
     }
 
     /// Whether a call with a higher index than `after` has abandoned one of these.
-    pub(super) fn is_abandoned_after(&self, txids: &[Txid], after: u64) -> bool {
+    pub(super) fn is_abandoned_after(
+        &self,
+        (txids, owner): (&[Txid], Submitter),
+        after: u64,
+    ) -> bool {
         let is_later = |entry: &Entry| {
             let is_call = entry.is_of_group || !self.catalog.is_of_member();
-            entry.kind == RecordKind::Abandonment && is_call && entry.index() > after
+            entry.abandons(owner) && is_call && entry.index() > after
         };
         txids.iter().any(|txid| self.named(*txid, is_later).any(|found| found.is_ok()))
     }

@@ -3,7 +3,7 @@
 use std::ops::RangeBounds;
 
 use super::catalog::{Entry, RecordSlot};
-use super::record::{Record, RecordKind};
+use super::record::Record;
 use super::records::Records;
 use crate::{StorageError, Timestamp};
 
@@ -46,9 +46,8 @@ impl Records {
         record: &Record,
         span: impl RangeBounds<Timestamp>,
     ) -> bool {
-        let abandons = |entry: &Entry| {
-            entry.kind == RecordKind::Abandonment && span.contains(&entry.timestamp)
-        };
+        let abandons =
+            |entry: &Entry| entry.abandons(record.submitter) && span.contains(&entry.timestamp);
         record.names().any(|txid| self.named(txid, abandons).next().is_some())
     }
 }

@@ -17,7 +17,7 @@ use super::reconciler::{Judged, Reconciler};
 use super::record::RecordKind;
 use super::siblings::{may_be_kept_out, paying_siblings};
 use super::stamps::Timestamp;
-use crate::{Label, StorageError};
+use crate::{Label, StorageError, Submitter};
 
 /// Where a saved package stands, at one moment of the pool and the chain.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,8 @@ pub struct PackageStatus {
     pub txids: Arc<[Txid]>,
     /// When it was last submitted.
     pub timestamp: Timestamp,
+    /// Whose it is.
+    pub submitter: Submitter,
     /// The wallet's name for it.
     pub label: Option<Label>,
     /// What `txids` pay, but for any that had confirmed when it was saved. An earlier release noted nothing.
@@ -128,10 +130,10 @@ pub struct LocalStatus {
 /// has got.
 pub(super) fn status(
     reconciler: &mut Reconciler,
-    txid: Txid,
+    sought: (Txid, Option<Submitter>),
     cx: &mut Context<'_>,
 ) -> Result<Option<LocalStatus>, StorageError> {
-    let Some(judged) = latest(reconciler, txid, cx)? else { return Ok(None) };
+    let Some(judged) = latest(reconciler, sought, cx)? else { return Ok(None) };
     let (slot, record) = (judged.slot, judged.record.clone());
     let (mut refusal, mut own_refusal, mut missing) =
         (None, None, judged.outlook.forgotten_parent());
@@ -169,6 +171,7 @@ pub(super) fn status(
         state: PackageState::from_parts(state, missing.is_some()),
         txids: record.txids(reconciler.ladders.shown(slot)).collect(),
         timestamp: record.timestamp,
+        submitter: record.submitter,
         label: record.label(),
         fee_sat: record.paid_sat(reconciler.ladders.shown(slot)),
         deadline_height: record.due_height(cx),
@@ -188,13 +191,17 @@ pub(super) fn status(
 /// The latest record that has `txid` as a member, and has neither ended nor been abandoned.
 pub(super) fn latest(
     reconciler: &mut Reconciler,
-    txid: Txid,
+    (txid, viewer): (Txid, Option<Submitter>),
     cx: &Context<'_>,
 ) -> Result<Option<Judged>, StorageError> {
     loop {
         // With a leader, answers are sure, and a parked call may yet be dropped.
         let is_sure = cx.log.as_ref().is_some_and(|log| log.leader().is_some());
-        let is_shown = |entry: &Entry| entry.is_wanted() && !(is_sure && entry.is_in_doubt);
+        let is_shown = |entry: &Entry| {
+            entry.is_wanted()
+                && entry.submitter.is_shown_to(viewer)
+                && !(is_sure && entry.is_in_doubt)
+        };
         let found = reconciler.records.named(txid, is_shown).next();
         let Some((slot, record)) = found.transpose()? else { return Ok(None) };
         if let Some(judged) = reconciler.judge(slot, record, cx)? {

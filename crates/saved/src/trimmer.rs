@@ -8,7 +8,6 @@ use ferro_wire::{Clock, Moment};
 
 use super::catalog::Catalog;
 use super::reconciler::Reconciler;
-use super::record::Submitter;
 use super::stamps::Timestamp;
 
 /// No router's call is on its way for longer than this minute.
@@ -54,7 +53,7 @@ impl Trimmer {
             let catalog = &reconciler.records.catalog;
             let due = catalog.range(self.next_slot..self.next_slot + 1).find(|(_, entry)| {
                 !entry.is_wanted()
-                    && entry.submitter == Submitter::Wallet
+                    && entry.submitter.is_wallet()
                     && catalog.is_committed(entry)
                     && entry.timestamp.0 <= old
             });

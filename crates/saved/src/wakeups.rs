@@ -17,7 +17,7 @@ use super::catalog::{RecordSlot, SavedStats, State};
 use super::context::Context;
 use super::event::EventKind;
 use super::reconciler::Reconciler;
-use super::record::{Record, Submitter};
+use super::record::Record;
 use super::scanner::Joined;
 use super::work_queue::Urgency;
 
@@ -202,7 +202,7 @@ fn wake(reconciler: &mut Reconciler, slot: RecordSlot, now: Moment) {
 fn tell_absent_spenders(reconciler: &mut Reconciler, coin: OutPoint, tx: &Tx) {
     let spenders = reconciler.records.catalog.find(Subject::Coin(coin));
     let absent = spenders.filter(|(_, entry)| {
-        entry.is_open() && entry.state != State::Pooled && entry.submitter == Submitter::Wallet
+        entry.is_open() && entry.state != State::Pooled && entry.submitter.is_wallet()
     });
     let absent = BTreeSet::from_iter(absent.map(|(slot, entry)| (entry.timestamp, slot)));
     for (_, slot) in absent.into_iter().rev().take(TOLD_PER_COIN) {

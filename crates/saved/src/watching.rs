@@ -28,7 +28,7 @@ impl Saved {
         &mut self,
         id: CallId,
         mut armed: Armed,
-        Sequence { routing, batch, memo, .. }: Sequence,
+        Sequence { routing, batch, memo, submitter, allowance, .. }: Sequence,
         cx: &Context<'_>,
     ) {
         // One whose record cannot be read is missing for now.
@@ -36,7 +36,7 @@ impl Saved {
             armed.awaited = parents.missing;
         }
         armed.annotate(memo.as_deref().cloned().unwrap_or_default());
-        let mut change = WatchChange::arm(armed);
+        let mut change = WatchChange::arm(armed).made_by(submitter, allowance);
         change.batch = batch;
         self.handle_watch(id, change, routing);
     }
@@ -83,13 +83,16 @@ impl Saved {
     /// later one.
     pub(super) fn later_armed_status(
         &self,
-        txid: Txid,
+        (txid, viewer): (Txid, Option<Submitter>),
         ordinary: Option<&LocalStatus>,
         cx: &Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
         let is_a_wallets = || {
-            let is_wallets =
-                |entry: &Entry| entry.is_wanted() && entry.submitter == Submitter::Wallet;
+            let is_wallets = |entry: &Entry| {
+                entry.is_wanted()
+                    && entry.submitter.is_wallet()
+                    && entry.submitter.is_shown_to(viewer)
+            };
             self.reconciler.records.named(txid, is_wallets).next().is_some()
         };
         let is_later = |(armed, timestamp): &(Armed, Timestamp)| {
@@ -99,12 +102,13 @@ impl Saved {
                 (*timestamp > status.timestamp || !is_a_wallets()) && !is_same
             })
         };
-        let armed = self.watcher.armed_with(txid, &self.reconciler, cx)?;
+        let armed = self.watcher.armed_with((txid, viewer), &self.reconciler, cx)?;
         Ok(armed.filter(is_later).map(|(armed, timestamp)| {
             let status = PackageStatus {
                 state: PackageState::Armed,
                 txids: armed.shown_txids().into(),
                 timestamp,
+                submitter: armed.owner,
                 label: armed.memo.label.clone(),
                 fee_sat: None,
                 deadline_height: None,
@@ -120,7 +124,7 @@ impl Saved {
     /// A page of the spends that the cursor does not cover. `None` while the scan has yet to look.
     pub fn spends(
         &self,
-        query: (Option<SpendCursor>, usize),
+        query: (Option<SpendCursor>, usize, Option<Submitter>),
         chain: &Chain,
         pool: &Pool,
     ) -> Option<SpendPage> {

@@ -88,6 +88,11 @@ impl<'a> Source<'a> {
         Ok(Self { path: path.to_owned(), text, overrides })
     }
 
+    /// Takes the `text` that was read from `path`.
+    pub fn of(path: &Path, text: &str) -> Self {
+        Self { path: path.to_owned(), text: text.to_owned(), overrides: &[] }
+    }
+
     /// The file is judged alone, and then again after each override, so that the blame is exact.
     /// A later override may complete an earlier one, as a key does a certificate.
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T, ConfigError> {

@@ -16,6 +16,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ferro_relay::peers::Membership;
+use ferro_rpc::accounts::Accounts;
 use ferro_rpc::tls::CertificateFiles;
 pub use ferro_settings::{ConfigError, Override, Source, read_text, text_reader};
 use ferro_wire::NodeId;
@@ -46,6 +47,7 @@ impl Config {
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self, ConfigError> {
         let mut node = NodeFile::load(path, overrides)?;
         node.rpc.tls.iter().try_for_each(CertificateFiles::check)?;
+        node.rpc.accounts.as_deref().map_or(Ok(()), Accounts::check)?;
         let network = NetworkFile::load(&node.network)?;
         let secret = Secret::load_or_create(&node.key_file)?;
         let joined = node.group.join(secret.id(), &mut node.peers.addnode);

@@ -32,7 +32,9 @@ impl Lane {
             Call::Submit(submission) if !submission.by_courier => Self::Payments,
             // A refill must not take the places of rescues.
             Call::Import(_) | Call::ImportAncestor(_) => Self::Payments,
-            Call::Routed(_, call) | Call::Noted(_, call) => Self::of(call),
+            Call::Routed(_, call) | Call::Noted(_, call) | Call::FromAccount(.., call) => {
+                Self::of(call)
+            }
             Call::FromStranger(_) => Self::Strangers,
             Call::Watch(change) if change.is_removal() => Self::Unwatches,
             Call::Watch(_) | Call::Arm(_) => Self::Watches,

@@ -6,7 +6,8 @@ use bitcoin::address::NetworkUnchecked;
 use bitcoin::hashes::Hash;
 use bitcoin::{Address, Network};
 use ferro_chain::{BlockHash, OutPoint, Script, Tx, Txid};
-use ferro_node::{Call, Label, Routing};
+use ferro_node::{Allowance, Call, Label, Routing, Submitter};
+use ferro_rpc::accounts::Account;
 use ferro_rpc::auth::Role;
 pub(super) use ferro_rpc::params::parse;
 use ferro_rpc::params::{Signature, excerpt, wrong_kind};
@@ -29,12 +30,14 @@ pub(super) struct Args<'a> {
     pub member: Option<MemberRequest>,
     /// Who calls.
     pub role: Role,
+    /// Present if that is a named account.
+    pub account: Option<Account>,
 }
 
 impl<'a> Args<'a> {
     pub fn new(method: Signature, params: Option<&'a RawValue>) -> Result<Self, RpcError> {
         let values = method.line_up(params)?;
-        Ok(Self { method, values, route: None, member: None, role: Role::Stranger })
+        Ok(Self { method, values, route: None, member: None, role: Role::Stranger, account: None })
     }
 
     pub fn required<T: FromArg>(&self, name: &str) -> Result<T, RpcError> {
@@ -59,8 +62,17 @@ impl<'a> Args<'a> {
         }
     }
 
-    /// Says so if a call comes from a stranger.
+    /// The only account whose records the caller is shown, if it is not shown all.
+    pub fn viewer(&self) -> Option<Submitter> {
+        self.role.viewer(self.account).map(Submitter::of_account)
+    }
+
+    /// Says so if a call comes from a stranger or a named account.
     pub fn in_role(&self, call: Call) -> Call {
+        if let Some(Account { id, quota_bytes, armed_quota_bytes, max_watched }) = self.account {
+            let allowance = Allowance { quota_bytes, armed_quota_bytes, max_watched };
+            return Call::FromAccount(Submitter::of_account(id), allowance, Box::new(call));
+        }
         if self.role == Role::Stranger { Call::FromStranger(Box::new(call)) } else { call }
     }
 }

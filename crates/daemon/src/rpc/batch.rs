@@ -53,6 +53,8 @@ static BATCHES: AtomicU64 = AtomicU64::new(0);
 #[derive(Clone)]
 pub(super) struct Head {
     pub role: Role,
+    /// Present if that is a named account.
+    pub account: Option<ferro_rpc::accounts::Account>,
     /// Absent if a wallet calls directly.
     pub route: Option<Route>,
     /// Present if the node is in a group, or the request has a route.
@@ -178,7 +180,7 @@ fn plan(request: Request, head: &Head) -> Result<Plan, RpcError> {
     head.role.require(method.access(), method.name)?;
     head.member.iter().for_each(|member| member.note(method.name));
     let mut args = Args::new(method.signature(), request.params)?;
-    args.role = head.role;
+    (args.role, args.account) = (head.role, head.account);
     args.member = head.member.clone();
     args.route = head.route;
     (method.plan)(&args)
@@ -225,7 +227,9 @@ async fn read_together(
 fn package_of(call: &Call) -> Option<&[Tx]> {
     match call {
         Call::Submit(submission) => Some(&submission.txs),
-        Call::Routed(_, call) | Call::Noted(_, call) => package_of(call),
+        Call::Routed(_, call) | Call::Noted(_, call) | Call::FromAccount(.., call) => {
+            package_of(call)
+        }
         _ => None,
     }
 }
@@ -308,7 +312,7 @@ mod tests {
         let turns = Turns::new();
         let _hang = disk.write().unwrap();
         let answer = |outcome| {
-            let head = Head { role: Role::Operator, route: None, member: None };
+            let head = Head { role: Role::Operator, account: None, route: None, member: None };
             let replies = decode(b"{}", &head, &Budget::default(), None).0;
             write(&turns, replies, vec![outcome], true)
         };

@@ -4,12 +4,14 @@ use std::hash::{Hash, Hasher};
 use std::iter::once;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use ferro_chain::{Tx, Txid};
-use ferro_node::{Ending, Event, EventKind, Label};
+use ferro_node::{Ending, Event, EventKind, Label, Submitter};
+use ferro_rpc::auth::Pass;
 use ferro_rpc::events::{self, Filter, PIECE_BYTES, Pieces, whole};
 use serde_json::{Value, json};
 
@@ -49,7 +51,9 @@ impl From<Event> for Logged {
                 let rivals = std::mem::take(by).into_iter().map(Rival).collect();
                 Self::Contested(Arc::new((event, rivals)))
             }
-            _ if event.children.is_some() => Self::Other(Arc::new(event)),
+            _ if event.children.is_some() || event.owner != Submitter::WALLET => {
+                Self::Other(Arc::new(event))
+            }
             EventKind::Saved { ahead_of: None } => Self::Saved(event.txids),
             EventKind::Confirmed { height } => Self::Confirmed(event.txids, height),
             EventKind::Ended(ending) => Self::Ended(event.txids, ending),
@@ -82,8 +86,18 @@ impl events::Logged for Logged {
         self.names().any(|name| name == txid)
     }
 
+    fn account(&self) -> Option<u32> {
+        let named = match self {
+            Self::Other(event) => event.owner.account(),
+            Self::Contested(event) => event.0.owner.account(),
+            _ => None,
+        };
+        Some(named.unwrap_or(0))
+    }
+
     fn describe(self) -> (String, Pieces) {
-        let plain = |txids, kind| Arc::new(Event { txids, children: None, kind });
+        let plain =
+            |txids, kind| Arc::new(Event { txids, children: None, owner: Submitter::WALLET, kind });
         let event = match self {
             Self::Saved(txids) => plain(txids, EventKind::Saved { ahead_of: None }),
             Self::Confirmed(txids, height) => plain(txids, EventKind::Confirmed { height }),
@@ -123,10 +137,11 @@ impl Logged {
 
 pub(super) async fn stream(
     State(backend): State<Backend>,
+    Extension(pass): Extension<Pass>,
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Response {
-    backend.events.stream(&headers, filter, backend.stopping.clone())
+    backend.events.stream(&headers, filter.for_client(pass), backend.stopping.clone())
 }
 
 fn all_but_rivals(event: &Event) -> Value {
@@ -164,6 +179,9 @@ fn all_but_rivals(event: &Event) -> Value {
     };
     data["event"] = json!(event.kind.as_str());
     data["txids"] = json!(*event.txids);
+    if let Some(id) = event.owner.account() {
+        data["account"] = json!(id);
+    }
     if let Some(children) = &event.children {
         data["children"] = json!(**children);
     }

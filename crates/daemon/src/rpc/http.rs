@@ -6,7 +6,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use ferro_rpc::auth::Role;
+use ferro_rpc::auth::{Pass, Role};
 use ferro_rpc::route::{COMMITTED_HEADER, ROUTE_HEADER, Route};
 use ferro_rpc::{CLOCK_HEADER, NODE_HEADER, unix_us};
 
@@ -32,8 +32,9 @@ pub(super) async fn call(
     role: Role,
     request: Request,
 ) -> Response {
+    let account = request.extensions().get::<Pass>().and_then(|pass| pass.account);
     let head = match read_head(request.headers(), role, backend.identity.is_member) {
-        Ok(head) => head,
+        Ok(head) => Head { account, ..head },
         Err(complaint) => return (StatusCode::BAD_REQUEST, complaint).into_response(),
     };
     let backend = Backend::new(backend.shared, role);
@@ -57,5 +58,10 @@ fn read_head(headers: &HeaderMap, role: Role, is_member: bool) -> Result<Head, &
     if !is_member && route.is_some_and(|route| route.is_parked) {
         return Err("Only members park calls, and this node has no [group]\n");
     }
-    Ok(Head { role, route, member: (is_member || route.is_some()).then(MemberRequest::default) })
+    Ok(Head {
+        role,
+        account: None,
+        route,
+        member: (is_member || route.is_some()).then(MemberRequest::default),
+    })
 }

@@ -10,8 +10,8 @@ use super::Backend;
 use super::error::{Code, RpcError};
 
 /// The reads of saved records, which are sure only after a read index.
-const RECORD_READS: [&str; 5] =
-    ["getpackagestatus", "listarmed", "listatrisk", "listpackages", "listspends"];
+const RECORD_READS: [&str; 6] =
+    ["getpackagestatus", "listaccounts", "listarmed", "listatrisk", "listpackages", "listspends"];
 /// What else a router asks a leader without needing its pool.
 const POOLLESS_READS: [&str; 2] = ["getblockchaininfo", "exportancestor"];
 

@@ -193,7 +193,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     page.add("ferro_saved_nearest_deadline_blocks",
         "Blocks left until the nearest deadline of an unconfirmed ladder; +Inf if there is none.",
         node.nearest_deadline().map_or(f64::INFINITY, blocks_left));
-    let risks = node.risk_stats();
+    let risks = node.risk_stats(None);
     page.add("ferro_saved_at_risk", "Open records that would not make the next block, or are late.", risks.at_risk as f64);
     page.add("ferro_saved_at_risk_deadline_blocks",
         "Blocks left until the nearest deadline of those; +Inf if there is none.",

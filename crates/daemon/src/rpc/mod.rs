@@ -40,6 +40,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use ferro_rpc::accounts::Accounts;
 use ferro_rpc::auth::{ByRole, Role};
 use ferro_rpc::requests::{MAX_REQUEST_BYTES, Requests};
 use ferro_rpc::text::Budget;
@@ -93,6 +94,7 @@ struct Shared {
     file: NodeFile,
     keeps_snapshot: bool,
     certificate: Option<Certificate>,
+    accounts: Option<Accounts>,
     events: EventLog,
     hosts: Arc<Hosts>,
     store: Arc<storage::Identity>,
@@ -130,7 +132,8 @@ impl Server {
             error,
         })?;
         let certificate = config.node.rpc.tls.as_ref().map(CertificateFiles::load).transpose()?;
-        let authenticator = config.node.authenticator()?;
+        let accounts = config.node.rpc.accounts.as_deref().map(Accounts::load).transpose()?;
+        let authenticator = config.node.authenticator()?.with_accounts(accounts.clone());
         // A builder's requests may hold a block. A vbyte is at most four bytes, and a byte is two hex digits.
         let block_digits =
             if config.is_builder() { 8 * config.network.block_vbytes as usize } else { 0 };
@@ -145,6 +148,7 @@ impl Server {
             keeps_snapshot: config.is_builder() || is_pruning && chain.keep_snapshot != Some(false),
             file: config.node.clone(),
             certificate: certificate.clone(),
+            accounts,
             events,
             hosts,
             store,

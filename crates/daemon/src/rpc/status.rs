@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use ferro_node::{GroupRole, GroupStatus, Node};
+use ferro_node::{GroupRole, GroupStatus, Node, Submitter};
+use ferro_rpc::accounts::Accounts;
 use ferro_rpc::info::{Disk, Figures, MemberState, MemberStatus, Status, Tip};
 use ferro_rpc::tls::Certificate;
 
@@ -23,7 +24,7 @@ const COINS_BYTES_PER_TX: u64 = 90;
 const SNAPSHOT_BYTES_PER_TX: u64 = 72;
 const DAY_S: u64 = 86_400;
 
-pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
+pub(super) async fn read(backend: &Backend, viewer: Option<Submitter>) -> Result<Status, Stopped> {
     let shared = backend.clone();
     let read = move |node: &Node| {
         let (Health { status, warnings, reason, .. }, id) =
@@ -40,7 +41,7 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
             records: records(node),
             watched: node.watch_stats().watched,
             nearest_deadline_height: node.nearest_deadline(),
-            risks: risks::summary(node.risk_stats()),
+            risks: risks::summary(node.risk_stats(viewer)),
             disk: None,
         };
         let members = node.group().map_or_else(Vec::new, |group| {
@@ -66,7 +67,12 @@ pub(super) async fn read(backend: &Backend) -> Result<Status, Stopped> {
     }));
     warnings.extend_from_slice(&absent);
     warnings.extend(figures.risks.warning());
+    let refused_accounts = backend.accounts.as_ref().and_then(Accounts::warning);
+    // Lesser roles read this, and the reason may quote a password.
+    let hint = "a new list of accounts was refused, and the log says why";
+    warnings.extend(refused_accounts.as_ref().map(|_| hint.to_owned()));
     let needs_mending = !absent.is_empty()
+        || refused_accounts.is_some()
         || figures.risks.missed > 0
         || backend.certificate.iter().flat_map(Certificate::warnings).next().is_some();
     let status = if status == "ok" && needs_mending { "degraded" } else { status };

@@ -126,7 +126,7 @@ impl Echoes {
     }
 
     pub fn package_hash(&self, event: &Value) -> u64 {
-        self.hasher.hash_one(event.get("children").unwrap_or(&event["txids"]))
+        self.hasher.hash_one((event.get("children").unwrap_or(&event["txids"]), &event["account"]))
     }
 
     /// Notes that `node` has only now begun to be heard, so nothing that it tells is an echo yet.

@@ -33,6 +33,7 @@ pub struct Told {
     name: Arc<str>,
     /// The transactions that name its package. A gap has none, and concerns everyone.
     names: Arc<[Txid]>,
+    account: u32,
     /// As text it takes a fraction of the memory.
     json: Bytes,
     /// The members of its `by`, which that text lacks if there are any.
@@ -109,6 +110,7 @@ impl Told {
         Self {
             name: event["event"].as_str().unwrap_or_default().into(),
             names: lists.flatten().filter_map(|name| Txid::deserialize(name).ok()).collect(),
+            account: u32::deserialize(&event["account"]).unwrap_or(0),
             json: text(&event),
             rivals,
         }
@@ -132,6 +134,10 @@ impl Logged for Told {
 
     fn concerns(&self, txid: &Txid) -> bool {
         self.names.is_empty() || self.names.contains(txid)
+    }
+
+    fn account(&self) -> Option<u32> {
+        (!self.names.is_empty()).then_some(self.account)
     }
 
     fn describe(self) -> (String, Pieces) {

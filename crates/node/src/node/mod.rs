@@ -327,11 +327,25 @@ impl Node {
                 self.handle_call(id, *call, Sequence { routing: Some(routing), ..sequence })
             }
             Call::FromStranger(call) => {
-                self.handle_call(id, *call, Sequence { submitter: Submitter::Stranger, ..sequence })
+                self.handle_call(id, *call, Sequence { submitter: Submitter::STRANGER, ..sequence })
+            }
+            Call::FromAccount(submitter, it, call) => {
+                self.handle_call(id, *call, Sequence { submitter, allowance: Some(it), ..sequence })
             }
             Call::Noted(memo, call) => {
                 self.handle_call(id, *call, Sequence { memo: Some(memo), ..sequence })
             }
+            call => self.handle_bare_call(id, call, sequence),
+        }
+    }
+
+    fn handle_bare_call(&mut self, id: CallId, call: Call, sequence: Sequence) {
+        match call {
+            Call::Batched(..)
+            | Call::Routed(..)
+            | Call::FromStranger(_)
+            | Call::FromAccount(..)
+            | Call::Noted(..) => self.handle_call(id, call, sequence),
             Call::Block(call) => self.handle_block_call(id, call),
             Call::SetNetworkActive(is_active) => {
                 self.peers.set_active(&mut self.outbox, is_active);
@@ -371,7 +385,7 @@ impl Node {
                 let outcome = self.peers.handle_command(&mut self.outbox, command);
                 self.reply(id, Reply::Peers(outcome));
             }
-            Call::Watch(change) => self.saved.handle_watch(id, change, sequence.routing),
+            Call::Watch(change) => self.handle_watch(id, change, &sequence),
             _ if let Some(why) = self.why_not_ready() => self.reply(id, Reply::NotReady(why)),
             Call::Submit(it) => self.handle_request(id, Request::Submit(it), sequence),
             Call::Ladder(it) => self.handle_request(id, Request::Ladder(it), sequence),
@@ -385,9 +399,8 @@ impl Node {
                 self.handle_test(id, Test { txs, max_feerate, submitter: sequence.submitter })
             }
             Call::AtRisk(query) => self.handle_risks(id, query),
-            Call::PackageStatus(txid) => {
-                self.handle_status(StatusQuery { id, txid, until: Moment::NEVER })
-            }
+            Call::PackageStatus(txid) => self.handle_status(StatusQuery::new(id, txid, None)),
+            Call::OwnStatus(own, txid) => self.handle_status(StatusQuery::new(id, txid, Some(own))),
         }
     }
 

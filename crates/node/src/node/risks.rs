@@ -3,9 +3,9 @@
 use crate::{AtRisk, CallId, Hazard, Node, Reply, RiskQuery, RiskStats, SavedReply};
 
 impl Node {
-    /// How many are at risk, and the worst of them.
-    pub fn risk_stats(&self) -> RiskStats {
-        self.saved.risk_stats(self.saving_price())
+    /// How many are at risk, and the worst of them: of one account, or else of all.
+    pub fn risk_stats(&self, viewer: Option<crate::Submitter>) -> RiskStats {
+        self.saved.risk_stats(self.saving_price(), viewer)
     }
 
     pub(super) fn handle_risks(&mut self, id: CallId, query: RiskQuery) {

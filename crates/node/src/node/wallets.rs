@@ -16,6 +16,14 @@ impl Node {
         self.saved.stats()
     }
 
+    /// What each account has saved, or only `viewer`.
+    pub fn usages(
+        &self,
+        viewer: Option<crate::Submitter>,
+    ) -> Vec<(crate::Submitter, crate::Usage)> {
+        Vec::from_iter(self.saved.usages(viewer))
+    }
+
     /// Which of a wallet's calls a quota would refuse, in words for the operator.
     pub fn full_quotas(&self) -> impl Iterator<Item = &'static str> + use<> {
         self.saved.full_quotas(self.clock.now)
@@ -134,9 +142,9 @@ impl Node {
     }
 
     pub(super) fn handle_status(&mut self, query: StatusQuery) {
-        let StatusQuery { id, txid, .. } = query;
+        let StatusQuery { id, txid, viewer, .. } = query;
         self.delivery.courier_mut().keep_warm(self.clock.now);
-        let status = self.drive_saved(|saved, cx| saved.status(txid, cx));
+        let status = self.drive_saved(|saved, cx| saved.status_for(viewer, txid, cx));
         if let Ok(Some(answer)) = &status
             && self.saved.hold_query(query, answer, self.clock.now)
         {

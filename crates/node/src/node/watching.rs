@@ -4,7 +4,7 @@ use ferro_saved::{ScanContext, Sequence};
 
 use crate::{
     ArmedPage, ArmedQuery, Arming, CallId, Job, Node, Output, Reply, SavedReply, SpendCursor,
-    SpendPage, StorageError, WatchStats,
+    SpendPage, StorageError, Submitter, WatchChange, WatchStats,
 };
 
 impl Node {
@@ -20,8 +20,23 @@ impl Node {
 
     /// At most `limit` of the spends that `cursor` does not cover. `None` while the node has yet to look.
     pub fn spends(&self, cursor: Option<SpendCursor>, limit: usize) -> Option<SpendPage> {
+        self.spends_for(None, cursor, limit)
+    }
+
+    /// The same among the watches that `viewer` is shown.
+    pub fn spends_for(
+        &self,
+        viewer: Option<Submitter>,
+        cursor: Option<SpendCursor>,
+        limit: usize,
+    ) -> Option<SpendPage> {
         let is_in_step = !self.chain.is_between_tips();
-        is_in_step.then(|| self.saved.spends((cursor, limit), &self.chain, &self.pool))?
+        is_in_step.then(|| self.saved.spends((cursor, limit, viewer), &self.chain, &self.pool))?
+    }
+
+    pub(super) fn handle_watch(&mut self, id: CallId, change: WatchChange, sequence: &Sequence) {
+        let change = change.made_by(sequence.submitter, sequence.allowance);
+        self.saved.handle_watch(id, change, sequence.routing);
     }
 
     pub(super) fn handle_arming(&mut self, id: CallId, arming: Arming, sequence: Sequence) {

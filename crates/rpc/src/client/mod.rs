@@ -31,6 +31,7 @@ use tokio_rustls::rustls;
 
 pub use self::error::{CallError, RpcError};
 pub use self::events::Events;
+use crate::accounts::{ACCOUNT_HEADER, Account};
 use crate::auth::{Auth, ROLE_HEADER, Role};
 use crate::route::{COMMITTED_HEADER, ROUTE_HEADER, Route};
 use crate::text::Budget;
@@ -65,6 +66,7 @@ pub struct Client {
     url: Uri,
     login: Login,
     role: Option<Role>,
+    account: Option<Account>,
     timeout: Duration,
     budget: Option<Budget>,
 }
@@ -121,6 +123,7 @@ impl Client {
             url,
             login,
             role: None,
+            account: None,
             timeout: DEFAULT_TIMEOUT,
             budget: None,
         })
@@ -139,6 +142,11 @@ impl Client {
     /// The same client, for a server that passes on the calls of somebody who has only `role`.
     pub fn with_role(self, role: Role) -> Self {
         Self { role: Some(role), ..self }
+    }
+
+    /// The same for one of the operator's named accounts.
+    pub fn with_account(self, account: Account) -> Self {
+        Self { role: Some(Role::Account), account: Some(account), ..self }
     }
 
     /// The same client, for a server that passes replies on: it reads none that `budget` has no room for.
@@ -242,6 +250,9 @@ impl Client {
     ) -> Result<Response<Incoming>, CallError> {
         if let Some(role) = self.role {
             request = request.header(ROLE_HEADER, HeaderValue::from_static(role.into()));
+        }
+        if let Some(account) = self.account {
+            request = request.header(ACCOUNT_HEADER, account.to_string());
         }
         let request = request
             .header(AUTHORIZATION, self.login.header()?)

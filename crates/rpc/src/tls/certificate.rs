@@ -13,8 +13,8 @@ use tokio_rustls::rustls::{Error, RootCertStore, ServerConfig};
 
 use super::pem::{Claims, PemFile};
 use super::provider;
-use super::renewal::{self, Renewable, Renewed};
 use super::vetting::Chain;
+use crate::renewal::{self, Renewable, Renewed};
 
 /// The `[tls]` section of a server's file.
 #[derive(Clone, Debug, Deserialize)]
@@ -45,7 +45,7 @@ impl CertificateFiles {
 
     /// Fails if [`load`](Self::load) would.
     pub fn check(&self) -> Result<(), ConfigError> {
-        Identity::from_files(&renewal::read(&self.paths())?, None).map(drop)
+        Identity::from_files(&renewal::read::<Identity>(&self.paths())?, None).map(drop)
     }
 
     /// Reads them, and goes on following them.
@@ -56,7 +56,7 @@ impl CertificateFiles {
     /// Fails if [`load_with_clients`](Self::load_with_clients) would.
     pub fn check_with_clients(&self, authorities: &Path) -> Result<(), ConfigError> {
         let paths = [self.paths(), vec![authorities.to_owned()]].concat();
-        Identity::from_files(&renewal::read(&paths)?, None).map(drop)
+        Identity::from_files(&renewal::read::<Identity>(&paths)?, None).map(drop)
     }
 
     /// As [`load`](Self::load), for a server that takes only clients whose certificates those `authorities` have signed.
@@ -103,6 +103,13 @@ impl Certificate {
 }
 
 impl Renewable for Identity {
+    type File = PemFile;
+    const NAME: &str = "certificate";
+
+    fn read_file(path: &std::path::Path) -> Result<PemFile, ConfigError> {
+        PemFile::read(path)
+    }
+
     fn from_files(files: &[PemFile], old: Option<&Self>) -> Result<Self, ConfigError> {
         let (chain, key) = (files[0].certificates()?, files[1].key()?);
         let claims = Claims::of_chain(&chain)

@@ -2,7 +2,6 @@
 
 mod certificate;
 mod pem;
-mod renewal;
 mod trust;
 mod vetting;
 

@@ -18,7 +18,7 @@ pub(super) static SYSTEM_CERTIFICATES: LazyLock<Vec<CertificateDer<'static>>> =
 
 /// The text of one file.
 #[derive(Clone, PartialEq)]
-pub(super) struct PemFile {
+pub(crate) struct PemFile {
     path: PathBuf,
     text: String,
 }

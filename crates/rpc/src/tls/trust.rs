@@ -23,8 +23,8 @@ use tokio_rustls::rustls::{
 use super::certificate::CertificateFiles;
 use super::pem::{Claims, PemFile, SYSTEM_CERTIFICATES};
 use super::provider;
-use super::renewal::{Renewable, Renewed};
 use super::vetting::Chain;
+use crate::renewal::{Renewable, Renewed};
 
 static ALGORITHMS: LazyLock<WebPkiSupportedAlgorithms> =
     LazyLock::new(|| provider().signature_verification_algorithms);
@@ -184,6 +184,13 @@ impl Authorities {
 }
 
 impl Renewable for Authorities {
+    type File = PemFile;
+    const NAME: &str = "certificate";
+
+    fn read_file(path: &std::path::Path) -> Result<PemFile, ConfigError> {
+        PemFile::read(path)
+    }
+
     fn from_files(files: &[PemFile], _: Option<&Self>) -> Result<Self, ConfigError> {
         let all = Self::new(files[0].certificates()?);
         (all.roots.len() == all.listed.len())

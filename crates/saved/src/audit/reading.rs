@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ferro_chain::{ChainView, Coin, GENESIS_TXID, Tx, Txid};
 use ferro_ledger::{Account, Arming, Fact, Origin, Part, Save, Stamp, What};
 
-use crate::record::{Record, Submitter, Terms};
+use crate::record::{Record, Terms};
 use crate::{Ancestor, Import, Timestamp, WatchChange};
 
 /// All that a store has at one moment.
@@ -120,7 +120,9 @@ fn save_of(record: &Record) -> Save {
     let genesis =
         record.submitted_txs().flat_map(Tx::outpoints).filter(|it| it.txid == *GENESIS_TXID);
     Save {
-        account: Account((record.submitter == Submitter::Stranger).into()),
+        account: Account(
+            record.submitter.account().map_or((!record.submitter.is_wallet()).into(), |id| id + 1),
+        ),
         whole: Part::new(record.members.to_vec(), rungs),
         origin: Origin::Submission,
         ancestors: record.ancestors.to_vec(),

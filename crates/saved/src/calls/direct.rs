@@ -26,7 +26,7 @@ use crate::context::Context;
 use crate::disk::format::RecordState;
 use crate::reconciler::Reconciler;
 use crate::records::Records;
-use crate::{CallId, Import, Reply, StorageError, Submitter, WriteId};
+use crate::{CallId, Import, Reply, StorageError, WriteId};
 
 /// The most times that a ladder's record state is rewritten before the reply, in case the price keeps
 /// moving. After that the reply goes first, and the record state follows.
@@ -188,7 +188,7 @@ impl Calls {
                 PendingRecord::of(paired, &horizon, reconciler, cx)
             }
         };
-        let reply = match draft.and_then(|draft| self.write(draft, call.is_free, reconciler, cx)) {
+        let reply = match draft.and_then(|draft| self.write(draft, &call, reconciler, cx)) {
             Ok((write, draft, remainders, entries)) => {
                 let is_early = !self.line.is_first(ticket) || !remainders.is_empty();
                 for entry in &entries {
@@ -355,7 +355,7 @@ impl Calls {
     fn write(
         &mut self,
         mut draft: PendingRecord,
-        is_free: bool,
+        call: &Waiting,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) -> Result<(WriteId, PendingRecord, Vec<Save>, Entries), Stop> {
@@ -364,8 +364,9 @@ impl Calls {
         draft.body.replaces = relations.repeats.iter().map(|old| old.serial).collect();
         draft.body.ends = relations.ends.iter().map(|old| old.serial).collect();
         let (entry, mut puts) = draft.body.puts(draft.record_state, records.next_serial);
-        if !is_free {
-            draft = self.quota.admit((&entry, draft), &self.writing, records, cx)?;
+        if !call.is_free {
+            draft =
+                self.quota.admit((&entry, draft, call.allowance), &self.writing, records, cx)?;
         }
         records.take_serial();
         let mut entries = Entries::from_buf([entry]);
@@ -423,7 +424,7 @@ fn draft_import(
 /// A stranger could use up the room that a full disk has for those.
 fn is_ending(PendingRecord { body, relations, .. }: &PendingRecord) -> bool {
     let ends_any = !relations.ends.is_empty() || body.record.premise.is_some();
-    body.record.submitter == Submitter::Wallet && ends_any
+    body.record.submitter.is_wallet() && ends_any
 }
 
 /// Each key is deleted twice, which tells a salvage that no later copy can have been lost.

@@ -249,12 +249,13 @@ impl PendingRecord {
         cx: &mut Context<'_>,
     ) -> Result<Self, Stop> {
         let needs_tombstone = origin.horizon.needs_tombstone(txid, reconciler, cx)?;
-        if latest(reconciler, txid, cx)?.is_none() && !needs_tombstone {
+        if latest(reconciler, (txid, Some(origin.submitter)), cx)?.is_none() && !needs_tombstone {
             return Err(Reply::Abandoned(Err(AbandonError::Unknown)).into());
         }
         let terms = Terms::Abandonment { txid: Box::new(txid), height: cx.tip_height() };
         let mut record = new_record(origin, terms, Box::default(), &[], cx);
-        let mut holders = reconciler.records.named(txid, |_| true);
+        let mut holders =
+            reconciler.records.named(txid, |it| origin.submitter.reaches(it.submitter));
         if let Some((_, holder)) = holders.next().transpose()? {
             let outlook = RungOutlook::of([txid], &holder, cx.pool, cx.chain);
             let mut family = [outlook.unconfirmed, outlook.withheld].concat();

@@ -215,6 +215,7 @@ impl Fired {
         Record {
             goal: self.goal,
             memo: self.memo.clone(),
+            submitter: self.submitter,
             fuse: Some(Box::new(self.fuse.clone())),
             ..Record::new(timestamp, terms, self.txs.clone().into())
         }

@@ -90,7 +90,7 @@ fn survey_beside(
 
 /// Whether an `ended` firing came after a `live` one, and only its channel's tombstone can have ended it.
 fn has_fired_late(ended: &Record, live: &Record, records: &Records) -> bool {
-    let is_abandonment = |entry: &Entry| entry.kind == RecordKind::Abandonment;
+    let is_abandonment = |entry: &Entry| entry.abandons(ended.submitter);
     // An earlier release has noted no firing.
     let is_later = |(ended, live): (&Fuse, &Fuse)| {
         ended.fired_at == Timestamp(0) || ended.fired_at > live.fired_at

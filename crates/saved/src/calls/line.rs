@@ -7,6 +7,8 @@ use ferro_chain::table::ShardedMap;
 use ferro_chain::{Tx, Txid};
 use smallvec::SmallVec;
 
+use crate::Submitter;
+
 use crate::{BatchId, Reply};
 
 /// More than the batches that can be under way at once. Nothing says when the last call of one has come.
@@ -57,8 +59,8 @@ impl Halt {
 pub(super) struct Footprint {
     claims: SmallVec<[u64; 6]>,
     parents: SmallVec<[u64; 4]>,
-    /// Whether a wallet has made the call. A firing is no call of its.
-    pub is_wallets: bool,
+    /// Who has made the call. A firing is nobody's.
+    pub caller: Option<Submitter>,
 }
 
 impl Footprint {
@@ -71,7 +73,7 @@ impl Footprint {
 #[derive(Debug)]
 struct QueuedCall<T> {
     claims: SmallVec<[u64; 6]>,
-    is_wallets: bool,
+    caller: Option<Submitter>,
     batch: Option<BatchId>,
     /// Present while the call may not start, or is held.
     call: Option<T>,
@@ -136,20 +138,23 @@ impl<T> CallQueue<T> {
             self.last_claimant.insert(*hash, ticket);
         }
         let (call, ready) = if waits_for == 0 { (None, Some(call)) } else { (Some(call), None) };
-        let Footprint { claims, is_wallets, .. } = footprint;
-        let place =
-            QueuedCall { claims, is_wallets, batch, call, waits_for, followers: Vec::new() };
+        let Footprint { claims, caller, .. } = footprint;
+        let place = QueuedCall { claims, caller, batch, call, waits_for, followers: Vec::new() };
         self.places.insert(ticket, place);
         self.batches.extend(batch.map(|batch| (batch, ticket)));
         ready.map(|call| (ticket, call))
     }
 
-    /// Whether a wallet's call names one of `txs`, or spends one of their coins.
-    pub(super) fn is_claimed_by_wallet<'a>(&self, txs: impl Iterator<Item = &'a Tx>) -> bool {
+    /// Whether a call of `owner` names one of `txs`, or spends one of their coins.
+    pub(super) fn is_claimed_by<'a>(
+        &self,
+        owner: Submitter,
+        txs: impl Iterator<Item = &'a Tx>,
+    ) -> bool {
         let footprint = self.footprint(txs, None);
         let claimed = footprint.claims.iter().filter(|hash| self.last_claimant.get(hash).is_some());
         let claimed = BTreeSet::from_iter(claimed);
-        let wallets = self.places.values().filter(|place| place.is_wallets);
+        let wallets = self.places.values().filter(|place| place.caller == Some(owner));
         !claimed.is_empty() && wallets.flat_map(|it| &it.claims).any(|it| claimed.contains(it))
     }
 

@@ -69,7 +69,7 @@ const MAX_CHECKS_FOR_A_PARENT: usize = 256;
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
     line: CallQueue<Step>,
-    /// By [`Submitter`], so that strangers' parents do not push out wallets'.
+    /// The strangers' and the wallets', so that strangers' parents do not push out wallets'.
     pairings: [Pairing; 2],
     /// The RPC server bounds these.
     checks: Checks<Checking>,
@@ -86,6 +86,7 @@ struct Waiting {
     id: CallId,
     request: Request,
     submitter: Submitter,
+    allowance: Option<crate::Allowance>,
     memo: Option<Arc<Memo>>,
     position: Position,
     /// Whether it is a record that a member has parked, so that nobody waits for an answer.
@@ -112,7 +113,7 @@ impl Calls {
     pub(super) fn new(settings: &SavedSettings, seed: u64) -> Self {
         Self {
             line: CallQueue::new(seed),
-            pairings: [Submitter::Stranger, Submitter::Wallet]
+            pairings: [Submitter::STRANGER, Submitter::WALLET]
                 .map(|submitter| Pairing::new(submitter, settings.couriers_all, seed)),
             checks: Checks::new(Owner::Calls),
             replies: VecDeque::new(),
@@ -141,14 +142,14 @@ impl Calls {
     }
 
     fn pairing(&mut self, submitter: Submitter) -> &mut Pairing {
-        &mut self.pairings[submitter as usize]
+        &mut self.pairings[usize::from(submitter.is_wallet())]
     }
 
     pub(super) fn handle_request(
         &mut self,
         id: CallId,
         request: Request,
-        Sequence { batch, routing, submitter, armed, memo }: Sequence,
+        Sequence { batch, routing, submitter, allowance, armed, memo }: Sequence,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
     ) {
@@ -160,7 +161,7 @@ impl Calls {
         // Another abandonment may name the same rows by another txid.
         let rows = armed.iter().flat_map(|armed| &armed.fired);
         self.line.claim(&mut footprint, rows.flat_map(|it| it.txs.iter().chain(&it.children)));
-        footprint.is_wallets = submitter == Submitter::Wallet;
+        footprint.caller = Some(submitter);
         let timestamp = reconciler.records.store.stamps.take(cx.clock);
         let is_free = armed.as_ref().is_some_and(|armed| !armed.fired.is_empty());
         let position = Position { routing, batch, armed, timestamp };
@@ -168,7 +169,16 @@ impl Calls {
             // Its first try may be stuck in the log, and it must not wait for that.
             footprint.set_apart();
         }
-        let call = Waiting { id, request, submitter, memo, position, is_adoption: false, is_free };
+        let call = Waiting {
+            id,
+            request,
+            submitter,
+            allowance,
+            memo,
+            position,
+            is_adoption: false,
+            is_free,
+        };
         let ready = self.line.enter(footprint, batch, Step::Judge(call));
         self.advance(ready, reconciler, cx);
     }
@@ -186,9 +196,13 @@ impl Calls {
         self.line.is_empty()
     }
 
-    /// See [`CallQueue::is_claimed_by_wallet`].
-    pub(super) fn has_wallets_call_on<'a>(&self, txs: impl Iterator<Item = &'a Tx>) -> bool {
-        self.line.is_claimed_by_wallet(txs)
+    /// See [`CallQueue::is_claimed_by`].
+    pub(super) fn has_wallets_call_on<'a>(
+        &self,
+        owner: Submitter,
+        txs: impl Iterator<Item = &'a Tx>,
+    ) -> bool {
+        self.line.is_claimed_by(owner, txs)
     }
 
     pub(super) fn handle_ancestor(
@@ -342,7 +356,10 @@ impl Calls {
             }
             Request::Abandon(_) | Request::Import(_) => None,
         };
-        check.map_or_else(|| Ok(Paired { memo: call.memo.clone(), ..paired }), Err)
+        check.map_or_else(
+            || Ok(Paired { submitter: call.submitter, memo: call.memo.clone(), ..paired }),
+            Err,
+        )
     }
 
     /// Fits a reply to what its caller sent, and remembers what it refuses for fee alone.

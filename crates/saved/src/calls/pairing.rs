@@ -56,7 +56,7 @@ pub(crate) struct Paired {
 impl Pairing {
     pub fn new(submitter: Submitter, couriers_all: bool, seed: u64) -> Self {
         // Nobody can tell which of a stranger's transactions are rescues.
-        let couriers_all = couriers_all || submitter == Submitter::Stranger;
+        let couriers_all = couriers_all || !submitter.is_wallet();
         Self { submitter, couriers_all, refused: Refused::new(seed), open: BTreeMap::new() }
     }
 
@@ -231,7 +231,7 @@ mod tests {
         let cases =
             [(Reason::MinRelayFee, 600, 2), (Reason::MinRelayFee, 601, 1), (Reason::Dust, 0, 1)];
         for (reason, later_s, size) in cases {
-            let mut pairing = Pairing::new(Submitter::Wallet, false, 1);
+            let mut pairing = Pairing::new(Submitter::WALLET, false, 1);
             assert!(!refuse(&mut pairing, &parent, reason, 0).by_courier);
             let asked = refuse(&mut pairing, &child_of(&parent), Reason::Dust, later_s);
             assert_eq!((asked.txs.len(), asked.by_courier), (size, size > 1));
@@ -240,7 +240,7 @@ mod tests {
 
     #[test]
     fn a_chain_of_refusals_comes_together_parents_first() {
-        let mut pairing = Pairing::new(Submitter::Wallet, false, 1);
+        let mut pairing = Pairing::new(Submitter::WALLET, false, 1);
         let mut chain = vec![TxBuilder::new([Utxo::genesis(0)]).build()];
         for at_s in [0, 500, 1_000] {
             let last = chain.last().unwrap();
@@ -251,7 +251,7 @@ mod tests {
 
     #[test]
     fn memory_is_bounded_and_the_newest_stays() {
-        let mut pairing = Pairing::new(Submitter::Wallet, false, 1);
+        let mut pairing = Pairing::new(Submitter::WALLET, false, 1);
         let large = |coin| TxBuilder::new([Utxo::genesis(coin)]).pad(90_000).build();
         for coin in 0..200 {
             refuse(&mut pairing, &large(coin), Reason::MinRelayFee, coin.into());

@@ -13,7 +13,7 @@ use crate::catalog::Entry;
 use crate::record::{RecordKind, Submitter};
 use crate::records::Records;
 use crate::settings::{SavedSettings, USUAL_RECORD_BYTES};
-use crate::{Context, SavedStats, StorageError};
+use crate::{Allowance, Context, SavedStats, StorageError};
 
 /// What a sat of a stranger's fee pays for on disk, as it does for a witness in a block. Other people's transactions
 /// can make a record large for nothing, so the last quarter of the quota is only for records that are paid for.
@@ -43,8 +43,9 @@ pub(super) struct Quota {
 /// The records that have been let in, and are not yet in the catalog.
 #[derive(Default)]
 pub(crate) struct Writing {
-    /// By [`Submitter`].
+    /// The strangers', and all wallets'.
     bytes: [u64; 2],
+    by_account: BTreeMap<Submitter, u64>,
     pub ladders: u64,
 }
 
@@ -82,15 +83,18 @@ impl Quota {
     /// Hands back a draft that fits. A stranger's that does not is still sent, if it pays the going price.
     pub fn admit(
         &mut self,
-        (entry, draft): (&Entry, PendingRecord),
+        (entry, draft, allowance): (&Entry, PendingRecord, Option<Allowance>),
         writing: &Writing,
         records: &Records,
         cx: &Context<'_>,
     ) -> Result<PendingRecord, Stop> {
+        if let Some(allowance) = allowance {
+            check_account((entry, &draft), allowance, writing, records)?;
+        }
         let Err(error) = self.check((entry, &draft), writing, records, cx) else {
             return Ok(draft);
         };
-        if entry.submitter == Submitter::Wallet {
+        if entry.submitter.is_wallet() {
             return Err(error.into());
         }
         if self.warns_from <= cx.clock.now {
@@ -110,7 +114,8 @@ impl Quota {
         records: &Records,
         cx: &Context<'_>,
     ) -> Result<(), StorageError> {
-        let bytes = writing.bytes[entry.submitter as usize] + u64::from(entry.disk_bytes);
+        let bytes =
+            writing.bytes[usize::from(entry.submitter.is_wallet())] + u64::from(entry.disk_bytes);
         let fits = |what, used_bytes, quota_bytes, share| {
             fits(what, used_bytes + bytes, quota_bytes, share)
         };
@@ -121,7 +126,7 @@ impl Quota {
         if repeated.is_some_and(|old| old.is_open()) {
             return Ok(());
         }
-        if entry.submitter == Submitter::Stranger {
+        if !entry.submitter.is_wallet() {
             let ended = draft.relations.ends.iter().filter_map(entry_of).filter(Entry::is_open);
             let growth =
                 ended.fold(entry.disk_bytes, |left, old| left.saturating_sub(old.disk_bytes));
@@ -208,6 +213,37 @@ impl Quota {
     }
 }
 
+/// Refuses a named account's new record that does not fit its own quota. That is shared out as the node's is.
+fn check_account(
+    (entry, draft): (&Entry, &PendingRecord),
+    Allowance { quota_bytes, .. }: Allowance,
+    writing: &Writing,
+    records: &Records,
+) -> Result<(), StorageError> {
+    let entry_of = |old: &Handle| old.slot(&records.catalog).map(|slot| records.catalog[slot]);
+    let mut renewed =
+        draft.relations.ends.iter().chain(&draft.relations.repeats).filter_map(entry_of);
+    if renewed.any(|old| old.is_wanted()) {
+        return Ok(());
+    }
+    let written = writing.by_account.get(&entry.submitter).copied().unwrap_or(0);
+    let (bytes, usage) =
+        (written + u64::from(entry.disk_bytes), records.catalog.usages.of(entry.submitter));
+    let share = (share_of(entry.kind).0, "its `quota_bytes` leaves for this call");
+    if entry.is_wanted() {
+        fits("this account's open", usage.open_bytes + bytes, quota_bytes, share)?;
+    }
+    match entry.kind.is_by_courier() {
+        true => Ok(()),
+        false => fits(
+            "this account's ended",
+            usage.ended_bytes + bytes,
+            quota_bytes.saturating_mul(2),
+            share,
+        ),
+    }
+}
+
 fn pays_going_price(draft: &PendingRecord, cx: &Context<'_>) -> bool {
     matches!(draft.then, Then::Admit(_)) && draft.body.record.priority >= cx.saving_price.into()
 }
@@ -242,8 +278,12 @@ impl Writing {
 
     fn count(&mut self, entries: &[Entry], sign: i64) {
         for entry in entries {
-            let bytes = &mut self.bytes[entry.submitter as usize];
+            let bytes = &mut self.bytes[usize::from(entry.submitter.is_wallet())];
             *bytes = bytes.strict_add_signed(sign * i64::from(entry.disk_bytes));
+            if entry.submitter.account().is_some() {
+                let own = self.by_account.entry(entry.submitter).or_default();
+                *own = own.strict_add_signed(sign * i64::from(entry.disk_bytes));
+            }
             let ladders = sign * i64::from(entry.kind == RecordKind::Ladder);
             self.ladders = self.ladders.strict_add_signed(ladders);
         }

@@ -28,6 +28,8 @@ pub struct Sequence {
     pub memo: Option<Arc<Memo>>,
     /// Whose quota it uses.
     pub submitter: Submitter,
+    /// That quota, if it is a named account.
+    pub allowance: Option<crate::Allowance>,
 }
 
 /// What a router says of a call.

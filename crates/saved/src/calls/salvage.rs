@@ -62,7 +62,9 @@ fn abandon_again(
     let (records, mut ended) = (&reconciler.records, BTreeSet::new());
     let all = all.filter_map(|slot| Some((slot, records.catalog.get(slot)?)));
     for (slot, own) in all.filter(|(_, entry)| entry.kind == RecordKind::Abandonment) {
-        let is_earlier = |entry: &Entry| entry.is_wanted() && entry.recency() < own.recency();
+        let is_earlier = |entry: &Entry| {
+            entry.is_wanted() && own.abandons(entry.submitter) && entry.recency() < own.recency()
+        };
         let abandonment = records.get(slot)?;
         for found in abandonment.names().flat_map(|txid| records.named(txid, is_earlier)) {
             let (slot, holder) = found?;

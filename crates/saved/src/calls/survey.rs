@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::disk::format::Body;
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, RecordKind, Submitter};
+use crate::record::{Record, RecordKind};
 use crate::records::Records;
 use crate::remainder::Survivors;
 use crate::supersede::{beats_a_member, margin_sat, may_be_meant_for, new_bytes, supersedes};
@@ -55,7 +55,7 @@ impl Survey {
             return Ok(survey);
         }
         let is_abandonment = |entry: &Entry| {
-            entry.kind == RecordKind::Abandonment && catalog.is_committed(entry) && is_later(entry)
+            entry.abandons(record.submitter) && catalog.is_committed(entry) && is_later(entry)
         };
         survey.ended_by = copy.filter(|slot| is_copy_later && catalog[*slot].is_idle());
         for found in record.names().flat_map(|txid| records.named(txid, is_abandonment)) {
@@ -142,7 +142,7 @@ impl Survey {
         let mut rivals = live_rivals(record, catalog);
         rivals.retain(|slot| catalog.is_committed(&catalog[*slot]));
         // Those that are left out only stay saved.
-        if record.submitter == Submitter::Stranger {
+        if !record.submitter.is_wallet() {
             rivals = BTreeSet::from_iter(readable(rivals, catalog));
         }
         for slot in rivals {
@@ -228,7 +228,11 @@ impl Survey {
         is_later: &dyn Fn(&Entry) -> bool,
         Reconciler { records, .. }: &Reconciler,
     ) -> Result<(), StorageError> {
-        let is_live = |entry: &Entry| records.catalog.is_committed(entry) && entry.is_wanted();
+        let is_live = |entry: &Entry| {
+            records.catalog.is_committed(entry)
+                && entry.is_wanted()
+                && abandonment.submitter.reaches(entry.submitter)
+        };
         let mut ends = BTreeSet::new();
         for found in abandonment.names().flat_map(|txid| records.named(txid, is_live)) {
             let (slot, holder) = found?;

@@ -121,6 +121,11 @@ impl Entry {
         !self.is_idle() && self.kind != RecordKind::Abandonment
     }
 
+    /// Whether it is an abandonment, and one that can end the records of `owner`.
+    pub(crate) fn abandons(&self, owner: Submitter) -> bool {
+        self.kind == RecordKind::Abandonment && self.submitter.reaches(owner)
+    }
+
     /// Whether a later call has ended it.
     pub(crate) fn is_idle(&self) -> bool {
         self.is_abandoned || self.is_superseded

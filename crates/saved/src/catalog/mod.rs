@@ -3,6 +3,7 @@
 mod entry;
 mod priced;
 mod stats;
+mod usages;
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
@@ -18,7 +19,7 @@ pub(super) use self::priced::PricedBytes;
 pub use self::stats::SavedStats;
 use super::disk::format::Serial;
 use super::index::SubjectIndex;
-use super::record::{Record, RecordKind, Submitter};
+use super::record::{Record, RecordKind};
 use super::stamps::Timestamp;
 use super::supersede::{Bid, UNBEATEN_FACTOR, outside_coins};
 
@@ -44,6 +45,7 @@ pub(super) struct Catalog {
     /// For each slot, whether its record has been waiting ever since it was first offered.
     is_refused: Vec<bool>,
     stats: SavedStats,
+    pub(super) usages: usages::Usages,
     /// The [`stranger_bytes`](SavedStats::stranger_bytes), by what they pay.
     strangers: PricedBytes,
     /// The fired records that have yet to be offered.
@@ -91,6 +93,7 @@ impl Catalog {
             keep_blocks,
             is_refused: Vec::new(),
             stats: SavedStats::default(),
+            usages: Default::default(),
             strangers: PricedBytes::default(),
             unoffered_fired: 0,
             highest_timestamp: Timestamp::default(),
@@ -110,6 +113,7 @@ impl Catalog {
     /// If the record could not be read, its tags stay in the index as false matches.
     pub(super) fn remove(&mut self, slot: RecordSlot, record: Option<&Record>) -> Entry {
         self.set_refused(slot, false);
+        self.set_paid(slot, 0);
         let entry = self.place_mut(slot).take().expect("the slot is in use");
         self.index.remove(record.into_iter().flat_map(Record::subjects), slot.0);
         self.count(&entry, -1);
@@ -149,6 +153,11 @@ impl Catalog {
                 self.first_end_height.into_iter().chain([end_height(term)]).min();
         }
         *self.place_mut(slot) = Some(new);
+    }
+
+    /// Notes what a confirmed record has paid, or 0 if it is not confirmed.
+    pub(super) fn set_paid(&mut self, slot: RecordSlot, paid_sat: u64) {
+        self.usages.set_paid((slot.index(), self[slot].submitter), paid_sat);
     }
 
     pub(super) fn get(&self, slot: RecordSlot) -> Option<&Entry> {
@@ -429,13 +438,14 @@ impl Catalog {
         *count = count.strict_add_signed(sign);
         let bytes = sign * i64::from(entry.disk_bytes);
         stats.bytes = stats.bytes.strict_add_signed(bytes);
-        if entry.submitter == Submitter::Stranger {
+        if !entry.submitter.is_wallet() {
             if entry.is_open() && entry.state != State::Unjudged {
                 stats.stranger_bytes = stats.stranger_bytes.strict_add_signed(bytes);
                 self.strangers.add(entry.priority, bytes);
             }
             return;
         }
+        self.usages.count(entry, sign);
         if !entry.is_wanted() {
             stats.ended_bytes = stats.ended_bytes.strict_add_signed(bytes);
         }

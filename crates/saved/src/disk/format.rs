@@ -62,6 +62,7 @@ mod tag {
     pub const REPEATED_AT: u8 = 16;
     pub const MEMO: u8 = 17;
     pub const FEES: u8 = 18;
+    pub const ACCOUNT: u8 = 19;
     /// It follows its fuse.
     pub const FIRED_AT: u8 = 25;
 }
@@ -301,7 +302,7 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     let Record { seen, after, lost_after, beaten, whole, .. } = record;
     extend(tag::SEEN, seen.is_some(), &|value| seen.iter().for_each(|seen| seen.write(value)));
     extend(tag::AFTER, after.is_some(), &|value| _ = value.varint(after.unwrap_or_default()));
-    extend(tag::STRANGER, record.submitter == Submitter::Stranger, &|_| {});
+    extend(tag::STRANGER, !record.submitter.is_wallet(), &|_| {});
     extend(tag::REMAINDER, record.is_remainder, &|_| {});
     extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
     extend(tag::LOST_AFTER, *lost_after > 0, &|value| _ = value.varint(*lost_after));
@@ -333,6 +334,9 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     if let Some(sightings) = &record.sightings {
         extend(tag::SIGHTINGS, true, &|value| _ = sightings.write(value));
     }
+    if let Some(id) = record.submitter.account() {
+        extend(tag::ACCOUNT, true, &|value| _ = value.u32(id));
+    }
     if let Some(memo) = &record.memo {
         extend(tag::MEMO, true, &|value| _ = memo.write(None, value));
     }
@@ -350,7 +354,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             tag::SEEN => record.seen = Some(Seen::read(record.timestamp.0, &mut value)?),
             tag::AFTER => record.after = Some(value.varint()?),
             tag::LOST_AFTER => record.lost_after = value.varint()?,
-            tag::STRANGER => record.submitter = Submitter::Stranger,
+            tag::STRANGER => record.submitter = Submitter::STRANGER,
             tag::REMAINDER => record.is_remainder = true,
             tag::BEATEN => record.beaten = value.list(MAX_TXS, Reader::txid)?.into(),
             tag::WHOLE => record.whole = Some(PackageId(value.u64()?)),
@@ -376,6 +380,7 @@ fn read_extensions(record: &mut Record, reader: &mut Reader<'_>) -> Result<(), W
             }
             tag::GOAL => record.goal = Goal::read(&mut value)?,
             tag::SIGHTINGS => record.sightings = Some(Sightings::read(&mut value)?),
+            tag::ACCOUNT => record.submitter = Submitter::of_account(value.u32()?),
             tag::MEMO => record.memo = Memo::read(&mut value)?.0.shared(),
             tag::FEES => {
                 for _ in 0..value.varint()?.min(MAX_RUNGS as u64) {

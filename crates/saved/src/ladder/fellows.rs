@@ -1,4 +1,5 @@
-//! A ladder never climbs over another ladder of its node's wallets: the other would answer in kind, up to the top.
+//! A ladder never climbs over another ladder of its account: the other would answer in kind, up to the top. Another
+//! account may be its counterparty, so that one's ladder is a rival unless both only pay for the same parents.
 //!
 //! Two ladders meet by a coin, by the one child that version 3 allows, or in a full cluster. The one that is out
 //! waits for as long as the other pays for the next block. A rival or a pin is still outbid, but a
@@ -12,11 +13,12 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Advice, Reason, Refusal};
 use ferro_wire::courier::Priority;
 
+use super::goal::Goal;
 use crate::ancestors::{find_tx, parents, pooled_tx};
 use crate::catalog::Entry;
 use crate::chain_status::RungOutlook;
 use crate::context::Context;
-use crate::record::{Record, RecordKind, Submitter};
+use crate::record::{Record, RecordKind};
 use crate::records::Records;
 
 /// The wallets' ladders.
@@ -44,7 +46,7 @@ impl Fellows<'_> {
     pub fn ahead_of(self, ladder: &Record, refusal: &Refusal, cx: &Context<'_>) -> Option<Ahead> {
         let is_outbid =
             matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
-        if !is_outbid || ladder.submitter != Submitter::Wallet {
+        if !is_outbid || !ladder.submitter.is_wallet() {
             return None;
         }
         let others = refusal.conflicts.iter().filter(|txid| ladder.find(txid).is_none());
@@ -52,7 +54,7 @@ impl Fellows<'_> {
         let (mut ahead, mut rungs) = (Vec::new(), BTreeSet::new());
         let mut fellows_parents = BTreeSet::new();
         for txid in others {
-            let Some((fellow, rung)) = self.owner_of(*txid) else { continue };
+            let Some((fellow, rung)) = self.owner_of(*txid, ladder) else { continue };
             let chunk = cx.pool.key_of(txid).and_then(|key| cx.pool.chunk_feerate(key));
             let priority =
                 Priority::from(chunk.unwrap_or_else(|| feerate_alone(&fellow, rung, cx)));
@@ -100,12 +102,24 @@ impl Fellows<'_> {
         })
     }
 
-    /// The ladder of which this is a rung. It may have confirmed since a builder named it.
-    fn owner_of(self, txid: Txid) -> Option<(Arc<Record>, usize)> {
+    /// The fellow of `own` of which this is a rung. It may have confirmed since a builder named it.
+    fn owner_of(self, txid: Txid, own: &Record) -> Option<(Arc<Record>, usize)> {
+        let parents = |it: &Record| BTreeSet::from_iter(it.members.iter().map(Tx::txid));
         self.search(txid, |ladder| {
+            let has_same_goal = || {
+                [own.goal, ladder.goal] == [Goal::Parents; 2]
+                    && !own.members.is_empty()
+                    && parents(own) == parents(&ladder)
+            };
+            (ladder.submitter == own.submitter || has_same_goal()).then_some(())?;
             let rung = ladder.rungs().iter().position(|rung| rung.child.txid() == txid)?;
             Some((ladder, rung))
         })
+    }
+
+    /// Whether this is a rung of a fellow that `own` cannot be meant to bump.
+    pub(super) fn is_another_accounts(self, txid: Txid, own: &Record) -> bool {
+        self.owner_of(txid, own).is_some_and(|(fellow, _)| fellow.submitter != own.submitter)
     }
 
     /// A pooled transaction, or a ladder's. That may be in a builder's pool, and not in this one.
@@ -120,7 +134,7 @@ impl Fellows<'_> {
         let is_ladder = |entry: &Entry| entry.is_wanted() && entry.kind == RecordKind::Ladder;
         let saved = self.records.named(txid, is_ladder).flatten().map(|(_, ladder)| ladder);
         let all = saved.chain(self.proposed.iter().cloned());
-        all.filter(|ladder| ladder.submitter == Submitter::Wallet).find_map(pick)
+        all.filter(|ladder| ladder.submitter.is_wallet()).find_map(pick)
     }
 }
 

@@ -235,8 +235,10 @@ impl Contender<'_> {
     pub fn waits_for(&self, refusal: &Refusal, cx: &Context<'_>) -> Option<Ahead> {
         let own = refusal.feerate.filter(|own| own.cmp_rate(safe_price(cx)).is_ge())?;
         let ahead = self.fellows.ahead_of(self.record, refusal, cx).filter(|it| !it.has_unknown)?;
-        let mut conflicts =
-            refusal.conflicts.iter().filter_map(|txid| self.fellows.known_tx(*txid, cx));
+        let conflicts = refusal.conflicts.iter().copied();
+        let mut conflicts = conflicts
+            .filter(|txid| !self.fellows.is_another_accounts(*txid, self.record))
+            .filter_map(|txid| self.fellows.known_tx(txid, cx));
         let is_bump = self.is_first_call && conflicts.any(|tx| double_spends(self.record, &tx));
         (!is_bump).then(|| Ahead { priority: ahead.priority.min(own.into()), ..ahead })
     }

@@ -18,7 +18,7 @@ use crate::StorageError;
 use crate::catalog::{Catalog, Entry, RecordSlot, State};
 use crate::chain_status::RungOutlook;
 use crate::context::Context;
-use crate::record::{RecordKind, Submitter};
+use crate::record::RecordKind;
 use crate::records::Records;
 use crate::siblings::paying_siblings;
 
@@ -156,9 +156,7 @@ impl Trial<'_> {
         let (records, mut families) = (self.records, Vec::new());
         let is_doubted = match records.cache.majority(slot) {
             Majority::Refuses | Majority::HoldsRival => return Ok(families),
-            Majority::Unknown | Majority::Disputes => {
-                records.catalog[slot].submitter != Submitter::Wallet
-            }
+            Majority::Unknown | Majority::Disputes => !records.catalog[slot].submitter.is_wallet(),
             Majority::Holds => false,
         };
         let record = records.get(slot)?;
@@ -199,7 +197,7 @@ pub(crate) fn unanswered_rival(
     Records { catalog, cache, .. }: &Records,
     cx: &Context<'_>,
 ) -> Option<(RecordSlot, Moment)> {
-    let is_doubted = |entry: &Entry| entry.submitter == Submitter::Stranger && may_be_held(entry);
+    let is_doubted = |entry: &Entry| !entry.submitter.is_wallet() && may_be_held(entry);
     let new = txs.iter().filter(|tx| !cx.pool.contains(&tx.txid()));
     let found =
         new.flat_map(|tx| rivals(tx, catalog, cx)).filter(|slot| is_doubted(&catalog[*slot]));

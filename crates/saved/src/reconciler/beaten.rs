@@ -109,8 +109,7 @@ fn is_beaten(
     for found in records.named(tx.txid(), may_carry_on) {
         let (_, holder) = found?;
         let ends_it_before = |entry: &Entry| {
-            entry.kind == RecordKind::Abandonment
-                && (holder.timestamp..rival).contains(&entry.timestamp)
+            entry.abandons(holder.submitter) && (holder.timestamp..rival).contains(&entry.timestamp)
         };
         // What has taken `tx` over from `ended` shows that it was not lost there.
         let has_taken_over = holder.is_remainder || supersedes(&holder, &ended, value_sat);

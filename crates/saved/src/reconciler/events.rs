@@ -10,7 +10,7 @@ use crate::catalog::{Entry, RecordSlot, State, Told};
 use crate::chain_status::ChainStatus;
 use crate::context::Context;
 use crate::event::{Event, EventKind};
-use crate::record::{Record, Submitter};
+use crate::record::Record;
 
 impl Judged {
     /// What clients are told of a record that can confirm no more.
@@ -180,11 +180,11 @@ impl Reconciler {
             && !entry.serial.is_logged()
             && self.records.catalog.is_of_member()
             && goes_on();
-        if entry.is_wanted() && entry.submitter == Submitter::Wallet && !is_unsure && !is_untrue {
+        if entry.is_wanted() && entry.submitter.is_wallet() && !is_unsure && !is_untrue {
             let txids = record.txids(self.ladders.shown(slot)).collect();
             let children = record.rungs().iter().map(|rung| rung.child.txid());
             let children = (children.len() > 0).then(|| children.collect());
-            self.events.push(slot, Event { txids, children, kind });
+            self.events.push(slot, Event { txids, children, owner: entry.submitter, kind });
         }
     }
 }

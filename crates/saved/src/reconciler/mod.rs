@@ -503,6 +503,8 @@ impl Reconciler {
         {
             self.revive(judged);
             self.records.catalog.update(slot, |entry| (entry.state, entry.told) = (state, told));
+            let paid_sat = confirmed_rung.and_then(|rung| judged.record.paid_sat(rung));
+            self.records.catalog.set_paid(slot, paid_sat.unwrap_or(0));
             let rank = self.records.catalog.rank(slot);
             self.work_queue.remove(rank);
             self.risks.remove(slot);
@@ -532,6 +534,7 @@ impl Reconciler {
             let forget =
                 |entry: &mut Entry| (entry.state, entry.told) = (State::Unjudged, Told::Nothing);
             self.records.catalog.update(*slot, forget);
+            self.records.catalog.set_paid(*slot, 0);
             self.make_due(*slot);
             self.emit(*slot, record, EventKind::Revived);
         }

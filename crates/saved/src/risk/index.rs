@@ -2,15 +2,15 @@
 //!
 //! The price and the tip are marks in those two orders. Moving one costs only the records that it passes.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use ferro_wire::Moment;
 use ferro_wire::courier::Priority;
 
 use super::Hazard;
-use crate::catalog::RecordSlot;
-use crate::record::PackageId;
+use crate::catalog::{Entry, RecordSlot};
+use crate::record::{PackageId, Submitter};
 
 /// Stands for no deadline, so that those without one come last.
 const NEVER: u32 = u32::MAX;
@@ -33,6 +33,7 @@ pub(super) struct Standing {
 #[derive(Clone, Copy, Debug)]
 struct Filed {
     id: PackageId,
+    owner: Submitter,
     standing: Standing,
     is_missed: bool,
     /// Whether a label or a deadline asks for a warning, and whether it is in line for one.
@@ -52,6 +53,9 @@ pub(crate) struct Risks {
     due: BTreeSet<(u32, RecordSlot)>,
     missed: BTreeSet<(u32, RecordSlot)>,
     at_risk: BTreeSet<(Place, RecordSlot)>,
+    /// The same for each account, and how many of its own are at risk and have missed their deadlines.
+    by_owner: BTreeSet<(Submitter, Place, RecordSlot)>,
+    counts: BTreeMap<Submitter, (usize, usize)>,
     /// The heeded ones that have come to be at risk, and when. A record is here at most once.
     line: VecDeque<(Moment, RecordSlot)>,
     pub(super) review: Review,
@@ -88,13 +92,20 @@ impl Risks {
 
     pub(super) fn file(
         &mut self,
-        (slot, id): (RecordSlot, PackageId),
+        (slot, entry): (RecordSlot, &Entry),
         standing: Standing,
         is_heeded: bool,
         now: Moment,
     ) {
-        let new =
-            Filed { id, standing, is_missed: false, is_heeded, is_in_line: false, warned_at: None };
+        let new = Filed {
+            id: entry.id,
+            owner: entry.submitter,
+            standing,
+            is_missed: false,
+            is_heeded,
+            is_in_line: false,
+            warned_at: None,
+        };
         let new = match self.get(slot) {
             Some(old) if (old.standing, old.is_heeded) == (standing, is_heeded) => return,
             Some(old) => Filed {
@@ -113,7 +124,7 @@ impl Risks {
     pub(crate) fn remove(&mut self, slot: RecordSlot) {
         let Some(old) = self.by_slot.get_mut(slot.index()).and_then(Option::take) else { return };
         self.by_bid.remove(&(old.standing.bid, slot));
-        self.at_risk.remove(&(old.place(), slot));
+        self.set_listed((slot, &old), false);
         if let Some(height) = old.standing.deadline_height {
             (if old.is_missed { &mut self.missed } else { &mut self.due }).remove(&(height, slot));
         }
@@ -165,10 +176,17 @@ impl Risks {
             && filed.warned_at.replace(height) != Some(height)
     }
 
-    /// Those at risk that come after a place, worst first.
-    pub(super) fn after(&self, place: Option<Place>) -> impl Iterator<Item = (Place, RecordSlot)> {
-        let start = place.map_or(Bound::Unbounded, |it| Bound::Excluded((it, RecordSlot::LAST)));
-        self.at_risk.range((start, Bound::Unbounded)).copied()
+    /// The worst of those at risk that come after a place: of one account, or else of all.
+    pub(super) fn after(
+        &self,
+        place: Option<Place>,
+        owner: Option<Submitter>,
+    ) -> Option<(Place, RecordSlot)> {
+        let (place, slot) =
+            place.map_or(((0, PackageId(0)), RecordSlot::default()), |it| (it, RecordSlot::LAST));
+        let Some(owner) = owner else { return self.at_risk.range((place, slot)..).next().copied() };
+        let next = self.by_owner.range((owner, place, slot)..).next();
+        next.filter(|it| it.0 == owner).map(|(_, place, slot)| (*place, *slot))
     }
 
     /// The next few after `key` in the order of their bids, whether or not they are at risk.
@@ -182,8 +200,9 @@ impl Risks {
     }
 
     /// How many are at risk, and how many of those have missed their deadlines.
-    pub(super) fn counts(&self) -> (usize, usize) {
-        (self.at_risk.len(), self.missed.len())
+    pub(super) fn counts(&self, owner: Option<Submitter>) -> (usize, usize) {
+        let own = |owner| self.counts.get(&owner).copied().unwrap_or_default();
+        owner.map_or((self.at_risk.len(), self.missed.len()), own)
     }
 
     fn get(&self, slot: RecordSlot) -> Option<Filed> {
@@ -203,7 +222,7 @@ impl Risks {
             (if new.is_missed { &mut self.missed } else { &mut self.due }).insert((height, slot));
         }
         if self.hazard(slot).is_some() {
-            self.at_risk.insert((new.place(), slot));
+            self.set_listed((slot, &new), true);
             (!is_known).then(|| self.line_up(slot, now));
         }
     }
@@ -211,11 +230,26 @@ impl Risks {
     /// Puts a record among those at risk, or takes it out, now that the price has passed it.
     fn sort(&mut self, slot: RecordSlot, now: Moment) {
         let Some(filed) = self.get(slot) else { return };
-        if self.hazard(slot).is_none() {
-            self.at_risk.remove(&(filed.place(), slot));
-        } else if self.at_risk.insert((filed.place(), slot)) {
+        let is_at_risk = self.hazard(slot).is_some();
+        if self.set_listed((slot, &filed), is_at_risk) && is_at_risk {
             self.line_up(slot, now);
         }
+    }
+
+    /// Returns whether that has changed anything.
+    fn set_listed(&mut self, (slot, filed): (RecordSlot, &Filed), is_listed: bool) -> bool {
+        let (key, own_key) = ((filed.place(), slot), (filed.owner, filed.place(), slot));
+        let has_changed = match is_listed {
+            true => self.at_risk.insert(key) && self.by_owner.insert(own_key),
+            false => self.at_risk.remove(&key) && self.by_owner.remove(&own_key),
+        };
+        if has_changed {
+            let (sign, (all, missed)) =
+                (if is_listed { 1 } else { -1 }, self.counts.entry(filed.owner).or_default());
+            *all = all.strict_add_signed(sign);
+            *missed = missed.strict_add_signed(sign * isize::from(filed.is_missed));
+        }
+        has_changed
     }
 
     fn line_up(&mut self, slot: RecordSlot, now: Moment) {

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::reconciler::Reconciler;
 use crate::record::PackageId;
 use crate::status::why_out;
-use crate::{Armed, PackageState, Saved, StorageError};
+use crate::{Armed, PackageState, Saved, StorageError, Submitter};
 
 /// A page ends once its records have taken this much [effort](Saved::effort), which is some 5 ms of the main loop.
 const MAX_EFFORT: u64 = 10_000;
@@ -28,6 +28,8 @@ pub struct RiskQuery {
     pub after: Option<u128>,
     /// The most for one page, which may have fewer.
     pub limit: usize,
+    /// The account that asks, unless it may see all.
+    pub viewer: Option<Submitter>,
 }
 
 /// The answer to a [`RiskQuery`].
@@ -52,6 +54,8 @@ pub struct RiskPage {
 pub struct AtRisk {
     /// The package, or the rung that it shows.
     pub txids: Vec<Txid>,
+    /// Whose it is.
+    pub submitter: Submitter,
     /// Where it stands.
     pub state: PackageState,
     /// Its label, hazard and deadline.
@@ -92,9 +96,9 @@ impl RiskQuery {
 
 impl Saved {
     /// How much is at risk, if armed records must pay `price`.
-    pub fn risk_stats(&self, price: FeeRate) -> RiskStats {
+    pub fn risk_stats(&self, price: FeeRate, viewer: Option<Submitter>) -> RiskStats {
         let Reconciler { risks, records, ladders, .. } = &self.reconciler;
-        let ((at_risk, missed), first) = (risks.counts(), risks.after(None).next());
+        let ((at_risk, missed), first) = (risks.counts(viewer), risks.after(None, viewer));
         let worst = first.and_then(|(_, slot)| {
             let record = records.get(slot).ok()?;
             Some((record.txids(ladders.shown(slot)).last()?, record.label()))
@@ -102,7 +106,7 @@ impl Saved {
         RiskStats {
             at_risk,
             missed,
-            armed_under_price: self.watcher.bids().count_under(price.into()),
+            armed_under_price: self.watcher.census().count_under(price.into(), viewer),
             nearest_deadline_height: first.and_then(|it| risks.standing(it.1)?.deadline_height),
             worst,
         }
@@ -111,7 +115,7 @@ impl Saved {
     /// One page. It costs no more among many records than among few.
     pub fn at_risk(
         &mut self,
-        RiskQuery { after, limit }: RiskQuery,
+        RiskQuery { after, limit, viewer }: RiskQuery,
         cx: &mut Context<'_>,
     ) -> Result<RiskPage, StorageError> {
         let (reconciler, price) = (&mut self.reconciler, cx.saving_price);
@@ -122,7 +126,7 @@ impl Saved {
         let last_effort = reconciler.records.effort.get() + MAX_EFFORT;
         let (mut records, mut cursor, mut has_room) = (Vec::new(), after, true);
         while cursor < Some(ARMED)
-            && let Some((place, slot)) = { reconciler.risks.after(cursor.map(place_at)).next() }
+            && let Some((place, slot)) = reconciler.risks.after(cursor.map(place_at), viewer)
         {
             has_room = cursor == after
                 || records.len() < limit
@@ -137,11 +141,15 @@ impl Saved {
         if has_room {
             let start = after.and_then(|it| it.checked_sub(ARMED)).unwrap_or(0) as u32;
             let wanted = (start, limit.saturating_sub(records.len()));
-            let page = self.watcher.under_price(price.into(), wanted, &reconciler.records.store)?;
+            let page = self.watcher.under_price(
+                (price.into(), viewer),
+                wanted,
+                &reconciler.records.store,
+            )?;
             records.extend(page.records.iter().filter_map(|(it, _)| describe_armed(it, price)));
             cursor = page.next.map(|slot| ARMED | u128::from(slot));
         }
-        let (height, stats) = (cx.tip_height(), self.risk_stats(price));
+        let (height, stats) = (cx.tip_height(), self.risk_stats(price, viewer));
         let may_be_stale = self.stats().unjudged > 0 || self.incomplete().is_some();
         Ok(RiskPage { height, going_price: price, stats, records, next: cursor, may_be_stale })
     }
@@ -171,6 +179,7 @@ fn describe(
     let top = record.priority_of(record.rung_count() - 1);
     Ok(Some(AtRisk {
         txids: record.txids(rung).collect(),
+        submitter: record.submitter,
         state: PackageState::of(&reconciler.records.catalog[slot]),
         warning,
         feerate,
@@ -192,6 +201,7 @@ fn describe_armed(armed: &Armed, price: FeeRate) -> Option<AtRisk> {
     let rungs = |(count, _)| Rungs { shown: 0, count: count as usize, top: feerate.into() };
     Some(AtRisk {
         txids: armed.shown_txids().into(),
+        submitter: armed.owner,
         state: PackageState::Armed,
         warning: Warning { label, hazard: Hazard::UnderPrice, deadline_height: None },
         feerate,

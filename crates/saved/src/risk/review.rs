@@ -21,7 +21,7 @@ use crate::ladder::prospects::is_for_the_floor;
 use crate::memo::Deadline;
 use crate::reached::Reached;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, Submitter};
+use crate::record::Record;
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// A ladder has this long to climb, in a group too, before anybody is warned.
@@ -56,7 +56,7 @@ impl Reconciler {
     ) {
         let record = &shown.record;
         let is_plain_payment = !record.kind().is_by_courier() && record.memo.is_none();
-        if is_plain_payment || record.submitter == Submitter::Stranger {
+        if is_plain_payment || !record.submitter.is_wallet() {
             return;
         }
         let own_hazard = match refusal {
@@ -117,7 +117,7 @@ impl Reconciler {
         let bid = pooled.map_or(record.priority_of(*rung), Priority::from);
         let is_heeded = deadline_height.is_some() || record.memo.is_some();
         let standing = Standing { bid, own_hazard, hazard, deadline_height };
-        self.risks.file((slot, self.records.catalog[slot].id), standing, is_heeded, cx.clock.now);
+        self.risks.file((slot, &self.records.catalog[slot]), standing, is_heeded, cx.clock.now);
     }
 
     /// Sees to one record whose deadline the tip has crossed. Returns whether there was one.
@@ -137,8 +137,8 @@ impl Reconciler {
         if !is_open || goal_txids(&record, 0, cx).is_some_and(|goal| goal.is_empty()) {
             self.risks.remove(slot);
         } else if deadline_height > Some(cx.tip_height()) {
-            let id = self.records.catalog[slot].id;
-            self.risks.file((slot, id), Standing { deadline_height, ..old }, true, now);
+            let entry = &self.records.catalog[slot];
+            self.risks.file((slot, entry), Standing { deadline_height, ..old }, true, now);
         } else {
             self.risks.set_missed(slot, true, now);
             self.warn((slot, &record), EventKind::MissedDeadline, "has missed its deadline", cx);
@@ -172,6 +172,7 @@ impl Reconciler {
         if *lines <= LOGGED_PER_BLOCK {
             tracing::warn!(
                 txid = record.txids(self.ladders.shown(slot)).last().map(tracing::field::display),
+                account = record.submitter.account(),
                 label = warning.label.as_ref().map(|label| label.as_str()),
                 reason = warning.hazard.as_str(),
                 deadline_height = warning.deadline_height,

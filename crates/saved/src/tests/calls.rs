@@ -122,7 +122,7 @@ fn a_list_that_is_too_long_is_refused_before_any_signature() {
         }),
     ];
     calls.into_iter().for_each(|call| _ = rig.call(call));
-    let test = Test { txs, max_feerate: None, submitter: Submitter::Wallet };
+    let test = Test { txs, max_feerate: None, submitter: Submitter::WALLET };
     rig.with(|saved, cx| saved.handle_test(CallId(0), test, cx));
     assert!(rig.saved.poll_check().is_none() && rig.replies.len() == 3);
     for reply in rig.replies.values() {

@@ -30,7 +30,7 @@ impl Rig {
     pub(super) fn submit_as_stranger(&mut self, txs: &[&Tx]) -> Result<Accepted, Refusal> {
         let txs = txs.iter().copied().cloned().collect();
         let request = Request::Submit(Submission { txs, max_feerate: None, by_courier: false });
-        let sequence = Sequence { submitter: Submitter::Stranger, ..Sequence::default() };
+        let sequence = Sequence { submitter: Submitter::STRANGER, ..Sequence::default() };
         let id = self.call_in(sequence, request);
         match self.reply(id) {
             Reply::Judged(verdict) => verdict,

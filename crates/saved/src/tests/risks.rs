@@ -30,7 +30,8 @@ impl Rig {
 
     /// All pages.
     fn at_risk(&mut self) -> Vec<AtRisk> {
-        let (mut listed, mut query) = (Vec::new(), RiskQuery { after: None, limit: 3 });
+        let (mut listed, mut query) =
+            (Vec::new(), RiskQuery { after: None, limit: 3, viewer: None });
         loop {
             let page = self.with(|saved, cx| saved.at_risk(query, cx)).unwrap();
             listed.extend(page.records);
@@ -85,7 +86,11 @@ fn the_listing_is_what_a_walk_over_all_records_would_find() {
             assert!(listed.is_sorted_by_key(|it| it.0) && listed.len() == expected.len(), "{seed}");
             assert_eq!(BTreeSet::from_iter(listed), expected, "seed {seed}, step {step}");
             let missed = open.iter().filter(|(.., deadline)| is_late(deadline)).count();
-            assert_eq!(rig.saved.risk_stats(FeeRate::new(1, 1)).missed, missed, "seed {seed}");
+            assert_eq!(
+                rig.saved.risk_stats(FeeRate::new(1, 1), None).missed,
+                missed,
+                "seed {seed}"
+            );
         }
     }
 }

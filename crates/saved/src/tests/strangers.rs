@@ -54,7 +54,7 @@ impl Rig {
         let txs = txs.iter().copied().cloned().collect();
         let request = Request::Submit(Submission { txs, max_feerate: None, by_courier: true });
         self.call_in(
-            Sequence { submitter: Submitter::Stranger, batch, ..Sequence::default() },
+            Sequence { submitter: Submitter::STRANGER, batch, ..Sequence::default() },
             request,
         )
     }

@@ -160,7 +160,10 @@ pub(super) fn is_needless(
         || matches!(row.item, Item::HandOver(_))
         || table.copies_of(&row.item, store)?.iter().any(is_logged)
         || noted_end(table, store)?.is_some_and(is_handed_over)
-        || row.item.armed().is_some_and(|armed| records.is_abandoned_after(&armed.txids, known)))
+        || row
+            .item
+            .armed()
+            .is_some_and(|armed| records.is_abandoned_after((&armed.txids, armed.owner), known)))
 }
 
 /// The row in which the log notes the end of this store's hand-over.

@@ -17,7 +17,7 @@ use crate::ladder::goal::Goal;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
 use crate::memo::Memo;
-use crate::record::{Fired, Fuse, MAX_RUNGS, Premise};
+use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Submitter};
 use crate::stamps::Timestamp;
 
 /// What a row takes on the disk beside its transactions and their ids.
@@ -57,6 +57,8 @@ pub struct Armed {
     pub ladder: Option<(u32, u32)>,
     /// What that ladder pays for.
     pub goal: Goal,
+    /// Whose it is.
+    pub owner: Submitter,
     /// What its wallet has said of it.
     pub memo: Memo,
     /// What its package or its top rung pays, if that is known. A ladder may pay more.
@@ -124,6 +126,7 @@ impl Arming {
             awaited: self.missing_parents(pool, chain),
             ladder: self.ladder.as_ref().map(|(children, blocks)| (children.len() as u32, *blocks)),
             goal: Goal::of(&self.txs, children, self.rung_is_goal, chain),
+            owner: Submitter::WALLET,
             memo: Memo::default(),
             best: self.best_feerate(pool, chain),
             height: chain.tip().height,
@@ -300,7 +303,16 @@ impl Armed {
         let (funding, awaited) = (self.funding, self.awaited[..].into());
         let fuse = Fuse { armed_at, blocks, funding, awaited, ..Fuse::default() };
         let (twins, memo) = (decoded(&self.twins), self.memo.clone().shared());
-        Fired { txs: arming.txs, children, goal: self.goal, memo, twins, fuse, index }
+        Fired {
+            txs: arming.txs,
+            children,
+            goal: self.goal,
+            memo,
+            submitter: self.owner,
+            twins,
+            fuse,
+            index,
+        }
     }
 
     /// That its funding goes to its missing parent, or else that it gets the first coin which it does not create.
@@ -314,9 +326,11 @@ impl Armed {
         })
     }
 
-    /// The same for the same transactions, in any order.
+    /// The same for one account's same transactions, in any order.
     pub fn id(&self) -> Txid {
-        let txids = Vec::from_iter(BTreeSet::from_iter(&self.txids).into_iter().map(AsRef::as_ref));
+        let account = self.owner.account().map(u32::to_le_bytes);
+        let txids = BTreeSet::from_iter(&self.txids).into_iter().map(AsRef::as_ref);
+        let txids = Vec::from_iter(txids.chain(account.iter().map(|id| &id[..])));
         Reader::new(&sha256(&txids)).txid().expect("a hash has 32 bytes")
     }
 
@@ -353,13 +367,14 @@ impl Armed {
 
     pub(super) fn read_without_height(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let ((funding, txids), (awaited, (ladder, txs))) = Codec::read(reader)?;
-        let (goal, memo, best, height, sightings, twins) = Default::default();
+        let (goal, owner, memo, best, height, sightings, twins) = Default::default();
         Ok(Self {
             funding,
             txids,
             awaited,
             ladder,
             goal,
+            owner,
             memo,
             best,
             txs,

@@ -8,7 +8,7 @@ use super::row::{Key, Row};
 use super::slots::Slot;
 use super::table::{Table, read};
 use crate::disk::Store;
-use crate::{StorageError, Timestamp};
+use crate::{StorageError, Submitter, Timestamp};
 
 /// Each is one read of the disk, on the main loop.
 const MAX_RECORDS: usize = 1_000;
@@ -22,6 +22,8 @@ pub struct ArmedQuery {
     pub funding: Option<OutPoint>,
     /// Only those that hold this transaction.
     pub txid: Option<Txid>,
+    /// Only those that this account is shown.
+    pub viewer: Option<Submitter>,
     /// The `next` of the page before, or 0.
     pub start: u32,
     /// The most for one page, which may have fewer.
@@ -63,6 +65,7 @@ impl ArmedPage {
             (funding.is_none() || armed.funding == funding)
                 && txid.is_none_or(|txid| armed.txids.contains(&txid))
         };
+        let slots = slots.filter(|slot| table.census.owner(*slot).is_shown_to(query.viewer));
         let page = Self::of((slots, limit), is_wanted, table, store)?;
         Ok(Self { total: count.saturating_sub(page.passed_over), ..page })
     }

@@ -20,7 +20,7 @@ use crate::calls::Calls;
 use crate::context::Context;
 use crate::log::patience_for;
 use crate::records::Records;
-use crate::{CallId, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
+use crate::{CallId, Reply, Routing, SavedSettings, StorageError, Submitter, Timestamp, WriteId};
 
 pub(super) struct Changes {
     /// The RPC server bounds these.
@@ -52,7 +52,7 @@ struct UnderWay {
     /// The calls that it has parts of. Only the last may have more.
     calls: Vec<Waiting>,
     /// The transactions that it arms, and the keys of their slots.
-    txids: Vec<Txid>,
+    txids: Vec<(Txid, Submitter)>,
 }
 
 enum Way {
@@ -92,14 +92,9 @@ impl Changes {
     }
 
     /// Whether a record with this transaction is on its way into the table.
-    pub fn arms(&self, txid: Txid) -> bool {
-        self.under_way.as_ref().is_some_and(|change| change.txids.contains(&txid))
-            || self.waiting.iter().any(|call| call.change.arms(txid))
-    }
-
-    /// Whether an arming for the slot with this key has been judged, and is about to be acknowledged.
-    pub fn is_claiming(&self, key: Txid) -> bool {
-        self.under_way.as_ref().is_some_and(|change| change.txids.contains(&key))
+    pub fn arms(&self, sought: (Txid, Submitter)) -> bool {
+        self.under_way.as_ref().is_some_and(|change| change.txids.contains(&sought))
+            || self.waiting.iter().any(|call| call.change.arms(sought))
     }
 
     /// Puts the calls that wait before one that has just come to the other line.
@@ -110,6 +105,13 @@ impl Changes {
                 stamp.get_or_insert_with(&take);
             }
         }
+    }
+
+    /// Whether an arming for the slot with this key has been judged, and is about to be acknowledged.
+    pub fn is_claiming(&self, key: Txid) -> bool {
+        self.under_way
+            .as_ref()
+            .is_some_and(|change| change.txids.iter().any(|(own, _)| *own == key))
     }
 
     pub fn poll_timeout(&self) -> Moment {
@@ -163,8 +165,10 @@ impl Changes {
             return;
         }
         let armed = entry.rows.iter().filter_map(|(_, row)| row.as_ref()?.item.armed());
-        let keys = armed.clone().filter_map(|armed| Some(armed.memo.claim.as_ref()?.key()));
-        let txids = armed.clone().flat_map(|armed| &armed.txids).copied().chain(keys).collect();
+        let txids = Vec::from_iter(armed.clone().flat_map(|armed| {
+            let key = armed.memo.claim.as_ref().map(|claim| claim.key(armed.owner));
+            armed.txids.iter().copied().chain(key).map(|txid| (txid, armed.owner))
+        }));
         let way = match &mut cx.log {
             // Even an empty entry is logged: a leader that has been replaced would answer from the past.
             Some(log) => {
@@ -297,7 +301,10 @@ impl Changes {
                 None if change.source == Source::Copy => {
                     self.replies.push((id, Reply::Imported(change.outcome)))
                 }
-                None => self.replies.push((id, Reply::Watching(Ok(table.watched_count())))),
+                None => self.replies.push((
+                    id,
+                    Reply::Watching(Ok(table.census.usage(change.caller.0).watched as usize)),
+                )),
             }
         }
     }

@@ -16,7 +16,7 @@ use super::table::{Table, read};
 use crate::context::Context;
 use crate::reached::Reached;
 use crate::records::Records;
-use crate::{BadClaim, Claim, Reply, StorageError};
+use crate::{BadClaim, Claim, Reply, StorageError, Submitter};
 
 /// Judges the armings of one entry.
 pub(super) struct Vetting<'a> {
@@ -25,7 +25,7 @@ pub(super) struct Vetting<'a> {
     pool: &'a Pool,
     chain: &'a dyn ChainView,
     /// The timed ones that it has let in, by the coins that they spend.
-    timed: Spendings,
+    timed: BTreeMap<Submitter, Spendings>,
 }
 
 type Spendings = BTreeMap<OutPoint, Vec<Spending>>;
@@ -53,13 +53,14 @@ impl<'a> Vetting<'a> {
 
     fn fault_in_slot(&self, armed: &Armed) -> Result<Option<BadClaim>, StorageError> {
         let Some(claim) = &armed.memo.claim else { return Ok(None) };
-        let (key, id) = (claim.key(), armed.id());
+        let (key, id) = (claim.key(armed.owner), armed.id());
         let rows = self.table.claims(key, &self.records.store)?;
         let highest = rows.iter().filter_map(|(_, row)| Some(row.item.claim()?.1)).max();
         if let Some(highest) = highest.filter(|highest| *highest > claim.sequence) {
             return Ok(Some(BadClaim::Lower(highest)));
         }
-        let is_lower = |other: &Claim| other.key() == key && other.sequence < claim.sequence;
+        let is_lower =
+            |other: &Claim| other.key(armed.owner) == key && other.sequence < claim.sequence;
         for old in rows.iter().filter_map(|(_, row)| row.item.armed()) {
             let is_due = |arming: Arming| {
                 arming.missing_parents(self.pool, self.chain).is_empty() && !self.is_locked(&arming)
@@ -88,12 +89,14 @@ impl<'a> Vetting<'a> {
         let (store, id, own) = (&self.records.store, armed.id(), spendings(armed, &arming));
         let mut claimed = Vec::new();
         if let Some(claim) = &armed.memo.claim {
-            claimed
-                .extend(self.table.claims(claim.key(), store)?.into_iter().map(|(slot, _)| slot));
+            claimed.extend(
+                self.table.claims(claim.key(armed.owner), store)?.into_iter().map(|(slot, _)| slot),
+            );
         }
         // Very many slots may share a fee coin.
         let bears = |slot: &_| {
             !self.table.fired.contains(*slot)
+                && self.table.census.owner(*slot) == armed.owner
                 && (armed.memo.claim.is_none()
                     || !self.table.claimants.contains(*slot)
                     || claimed.contains(slot))
@@ -101,7 +104,7 @@ impl<'a> Vetting<'a> {
         let listeners = own.keys().flat_map(|coin| self.table.listeners_of(Subject::Coin(*coin)));
         let mut slots = BTreeSet::from_iter(listeners.filter(bears));
         // A repeat that names no slot stays in its own.
-        let copies = self.table.holding(name_of(armed), store)?;
+        let copies = self.table.holding((name_of(armed), Some(armed.owner)), store)?;
         let copy = copies
             .iter()
             .find_map(|(slot, row)| Some((slot, row.item.armed().filter(|it| it.id() == id)?)));
@@ -122,9 +125,10 @@ impl<'a> Vetting<'a> {
                 return Ok(Some(fault));
             }
         }
-        let fault = contest(&own, &self.timed);
+        let timed = self.timed.entry(armed.owner).or_default();
+        let fault = contest(&own, timed);
         for (coin, spendings) in own.into_iter().filter(|_| fault.is_none()) {
-            self.timed.entry(coin).or_default().extend(spendings);
+            timed.entry(coin).or_default().extend(spendings);
         }
         Ok(fault)
     }

@@ -1,6 +1,6 @@
 //! Judges calls against the table, and gathers their effects in one entry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::{ChainView, DiskAllowance, Txid};
 use ferro_pool::blockers::Subject;
@@ -15,7 +15,9 @@ use super::slots::{Slot, SlotSet};
 use super::table::{Table, read};
 use crate::context::Context;
 use crate::records::Records;
-use crate::{Ending, ImportOutcome, Reply, SavedSettings, StorageError, Timestamp};
+use crate::{
+    Ending, ImportOutcome, Reply, SavedSettings, StorageError, Submitter, Timestamp, Usage,
+};
 
 /// About 2 ms of the main loop at each member. An armed record counts as its size in such rows.
 const ROWS_PER_ENTRY: u64 = 2_048;
@@ -48,6 +50,8 @@ pub(super) struct PendingEntry<'a> {
     vetting: Vetting<'a>,
     watched: usize,
     armed_bytes: u64,
+    /// The watches and the armed bytes that it adds for each account.
+    taken: BTreeMap<Submitter, (u64, u64)>,
     room: u64,
 }
 
@@ -114,6 +118,7 @@ impl<'a> PendingEntry<'a> {
             vetting: Vetting::new(table, records, cx),
             watched: table.watched_count(),
             armed_bytes: table.armed_bytes,
+            taken: BTreeMap::new(),
             room: ROWS_PER_ENTRY,
         }
     }
@@ -127,7 +132,8 @@ impl<'a> PendingEntry<'a> {
 
     /// Whether it has this item, or has changed that one's slot.
     fn is_added(&self, item: &Item) -> bool {
-        let mark = item.claim().map(|(key, _)| RowId::Tombstone(Removal::Claims(key, 0)));
+        let mark =
+            item.claim().map(|(key, _)| RowId::Tombstone(Removal::Claims(key, 0), item.owner()));
         mark.into_iter().chain([item.id()]).any(|id| self.added.contains(&id))
     }
 
@@ -158,11 +164,12 @@ impl<'a> PendingEntry<'a> {
         {
             self.room = if self.allowance.is_left(self.chain) { self.room - 1 } else { 0 };
             let is_timely = match step {
-                Step::Add(Stamped(Item::Tombstone(Removal::Claims(key, sequence)), stamp), _) => {
-                    self.claim((key, sequence), (None, stamp), change).map(|()| true)
-                }
-                Step::Add(Stamped(Item::Tombstone(removal), stamp), _) => {
-                    self.remove((removal, stamp), after, change)
+                Step::Add(
+                    Stamped(Item::Tombstone(Removal::Claims(key, sequence), owner), stamp),
+                    _,
+                ) => self.claim((key, sequence), owner, (None, stamp), change).map(|()| true),
+                Step::Add(Stamped(Item::Tombstone(removal, owner), stamp), _) => {
+                    self.remove((removal, owner, stamp), after, change)
                 }
                 Step::Add(stamped, finding) => self.put((stamped, finding), after, change),
                 Step::End { slot, serial, ending } => self.row_in(slot).map(|row| {
@@ -187,9 +194,12 @@ impl<'a> PendingEntry<'a> {
 
     /// It goes by the index alone, so about one new row in a thousand passes for a repeat.
     fn exceeded_by(&self, change: &WatchChange, quota: Quota) -> Option<WatchLimit> {
+        let (owner, allowance) = (change.next_item()?.owner(), change.caller.1);
         let sharing = |subject, among: &SlotSet| {
-            self.table.index.find(subject).filter(|slot| among.contains(Slot(*slot))).count()
+            let slots = self.table.index.find(subject).map(Slot);
+            slots.filter(|it| among.contains(*it) && self.table.census.owner(*it) == owner).count()
         };
+        let own = allowance.map(|allowance| (allowance, self.usage_of(owner)));
         if let item @ Item::Armed(armed) = change.next_item()? {
             // A wallet that could not replace its old state could not revoke it either.
             let freed_bytes = self.outranked_by(item).iter().map(Armed::disk_bytes).sum::<u64>();
@@ -198,21 +208,43 @@ impl<'a> PendingEntry<'a> {
             let is_crowded = item
                 .subjects()
                 .any(|subject| sharing(subject, &self.table.armed) >= MAX_ARMED_PER_TXID);
-            let limit = is_over
-                .then_some(WatchLimit::Armed(quota.armed_bytes))
+            let added_bytes = armed.disk_bytes().saturating_sub(freed_bytes);
+            let own = own.filter(|(it, used)| {
+                added_bytes > 0 && used.armed_bytes + added_bytes > it.armed_quota_bytes
+            });
+            let limit = own
+                .map(|(it, _)| WatchLimit::Account("armed_quota_bytes", it.armed_quota_bytes))
+                .or(is_over.then_some(WatchLimit::Armed(quota.armed_bytes)))
                 .or(is_crowded.then_some(WatchLimit::Crowded));
             return limit.filter(|_| !self.copy_of(item).is_ok_and(|copy| copy.is_some()));
         }
-        let (room, mut new) = (quota.room_beside(self.watched), BTreeSet::new());
+        let own = own.map(|(it, used)| {
+            let most = u64::from(it.max_watched);
+            (most.saturating_sub(used.watched) as usize, WatchLimit::Account("max_watched", most))
+        });
+        let shared = (quota.room_beside(self.watched), WatchLimit::Watched(quota.watched));
+        let ((room, limit), mut new) =
+            (own.filter(|own| own.0 <= shared.0).unwrap_or(shared), BTreeSet::new());
         let mut is_new = |coin| {
-            !self.added.contains(&RowId::Watch(coin))
+            !self.added.contains(&RowId::Watch(coin, owner))
                 && sharing(Subject::Coin(coin), &self.table.watches) == 0
                 && new.insert(coin)
         };
         let coins = change.steps.iter().map_while(|step| step.item()?.watched());
         let is_over =
             change.steps.len() > room && coins.filter(|coin| is_new(*coin)).nth(room).is_some();
-        is_over.then_some(WatchLimit::Watched(quota.watched))
+        is_over.then_some(limit)
+    }
+
+    /// What an account will have once this entry is applied, or a little more.
+    fn usage_of(&self, owner: Submitter) -> Usage {
+        let usage = self.records.catalog.usages.of(owner).with_rows(self.table.census.usage(owner));
+        let (watched, armed_bytes) = self.taken.get(&owner).copied().unwrap_or_default();
+        Usage {
+            watched: usage.watched + watched,
+            armed_bytes: usage.armed_bytes + armed_bytes,
+            ..usage
+        }
     }
 
     /// Adds a row, or raises the stamp of the one that it repeats. Returns false if the call is late.
@@ -267,7 +299,7 @@ impl<'a> PendingEntry<'a> {
                 let stamp = stamp.unwrap_or_else(|| stamps.take(self.clock));
                 change.outcome = ImportOutcome::Saved;
                 if let Some(claim) = item.claim() {
-                    self.claim(claim, (Some(id), Some(stamp)), change)?;
+                    self.claim(claim, item.owner(), (Some(id), Some(stamp)), change)?;
                 }
                 self.added.insert(id);
                 self.write(item, (stamp, is_copy), copy)
@@ -282,10 +314,11 @@ impl<'a> PendingEntry<'a> {
     fn claim(
         &mut self,
         (key, sequence): (Txid, u64),
+        owner: Submitter,
         (renewed, stamp): (Option<RowId>, Option<Timestamp>),
         change: &mut WatchChange,
     ) -> Result<(), StorageError> {
-        let (mark, mut old_mark) = (Item::Tombstone(Removal::Claims(key, sequence)), None);
+        let (mark, mut old_mark) = (Item::Tombstone(Removal::Claims(key, sequence), owner), None);
         for (slot, row) in self.logged_claims(&mark)? {
             if row.item.is_tombstone() {
                 old_mark = Some((slot, row));
@@ -328,7 +361,9 @@ impl<'a> PendingEntry<'a> {
         let Some(armed) = item.armed() else { return Ok(false) };
         let is_confirmed = |txid| self.chain.confirmed_height(txid).is_some();
         let last = *armed.txids.last().expect("an import is checked");
-        for found in self.records.named(last, |entry| entry.was_armed) {
+        for found in
+            self.records.named(last, |entry| entry.was_armed && entry.submitter == armed.owner)
+        {
             let (_, fired) = found?;
             let is_new = fired.fuse.as_ref().is_some_and(|fuse| !fuse.awaited.is_empty());
             if BTreeSet::from_iter(fired.names())
@@ -370,6 +405,9 @@ impl<'a> PendingEntry<'a> {
         if old.is_none() {
             self.watched += usize::from(item.watched().is_some());
             self.armed_bytes += bytes;
+            let (watched, armed_bytes) = self.taken.entry(item.owner()).or_default();
+            *watched += u64::from(item.watched().is_some());
+            *armed_bytes += bytes;
         }
         let Entry { head, judged_at, rows, .. } = &mut self.entry;
         head.last_serial += 1;
@@ -392,14 +430,17 @@ impl<'a> PendingEntry<'a> {
     /// A channel's rows go one at a time, and the rest go back to `change`.
     fn remove(
         &mut self,
-        (removal, stamp): (Removal, Option<Timestamp>),
+        (removal, owner, stamp): (Removal, Submitter, Option<Timestamp>),
         after: Option<u64>,
         change: &mut WatchChange,
     ) -> Result<bool, StorageError> {
-        let tombstone = Stamped(Item::Tombstone(removal), stamp);
+        let tombstone = Stamped(Item::Tombstone(removal, owner), stamp);
         let (mut rows, next) = match removal {
             Removal::Channel(funding) => {
-                let slot = self.table.channel(funding, change.progress).next();
+                let slot = self
+                    .table
+                    .channel(funding, change.progress)
+                    .find(|it| self.table.census.owner(*it) == owner);
                 let row = slot.map(|slot| self.row_in(slot)).transpose()?.flatten();
                 (Vec::from_iter(slot.zip(row)), slot.map(|slot| Slot(slot.0 + 1)))
             }
@@ -408,7 +449,7 @@ impl<'a> PendingEntry<'a> {
         rows.retain(|(slot, row)| {
             let is_below = stamp.is_none_or(|stamp| row.stamp <= stamp);
             let is_here = !self.table.is_own(*slot) && !self.ended.contains(slot);
-            is_below && is_here && removal.covers(&row.item)
+            is_below && is_here && row.item.owner() == owner && removal.covers(&row.item)
         });
         // A tombstone is as large as its watch, so it would give a full disk nothing back. A watch that returns
         // sends nothing. A group must have it, for its other members' disks.

@@ -2,7 +2,7 @@
 
 use super::armed::Armed;
 use crate::catalog::Entry;
-use crate::record::{Record, Submitter};
+use crate::record::Record;
 use crate::records::Records;
 use crate::{Ending, Event, EventKind, Timestamp};
 
@@ -18,7 +18,7 @@ impl EndedRow {
     pub fn into_event(self, records: &Records) -> Option<Event> {
         let Self { armed, stamp, ending } = self;
         let is_shown = |entry: &Entry| {
-            entry.is_wanted() && entry.submitter == Submitter::Wallet && !entry.is_in_doubt
+            entry.is_wanted() && entry.submitter == armed.owner && !entry.is_in_doubt
         };
         let goes_on = |record: &Record| record.is_successor_of(&armed.txids, stamp);
         let mut holders = armed.txids.iter().flat_map(|txid| records.named(*txid, is_shown));
@@ -26,6 +26,11 @@ impl EndedRow {
             return None;
         }
         let children = armed.ladder.map(|_| armed.child_txids().into());
-        Some(Event { txids: armed.shown_txids().into(), children, kind: EventKind::Ended(ending) })
+        Some(Event {
+            txids: armed.shown_txids().into(),
+            children,
+            owner: armed.owner,
+            kind: EventKind::Ended(ending),
+        })
     }
 }

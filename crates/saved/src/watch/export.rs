@@ -134,9 +134,9 @@ impl WatchChange {
                     _ if *stamp > Some(Timestamp::MAX_IMPORTED) => {
                         return Err(WireError::Invalid("stamp"));
                     }
-                    Item::Watch(_) if !is_removal => {}
+                    Item::Watch(..) if !is_removal => {}
                     Item::Armed(armed) if !is_removal => _ = armed.open()?,
-                    Item::Tombstone(_) if is_removal && stamp.is_some() => {}
+                    Item::Tombstone(..) if is_removal && stamp.is_some() => {}
                     _ => return Err(WireError::Invalid("kind of row")),
                 }
             }

@@ -23,10 +23,10 @@ impl WatchChange {
                         ..save_of(&Record::new(*stamp, terms, arming.txs.into()))
                     })
                 }
-                Item::Tombstone(Removal::Armed(txid)) => What::Abandon(*txid),
-                Item::Tombstone(Removal::Channel(funding)) => What::Disarm(*funding),
-                Item::Watch(_)
-                | Item::Tombstone(Removal::Watch(_) | Removal::Claims(..))
+                Item::Tombstone(Removal::Armed(txid), _) => What::Abandon(*txid),
+                Item::Tombstone(Removal::Channel(funding), _) => What::Disarm(*funding),
+                Item::Watch(..)
+                | Item::Tombstone(Removal::Watch(_) | Removal::Claims(..), _)
                 | Item::HandOver(_) => {
                     return None;
                 }

@@ -5,12 +5,11 @@
 use ferro_pool::blockers::Subject;
 
 use super::armed::Armed;
-use crate::Submitter;
 use crate::calls::Calls;
 use crate::catalog::Entry;
 use crate::records::Records;
 
-/// Whether a wallet's call that is not among the entries up to `after` names its transactions or spends their coins.
+/// Whether a call of its account that is not among the entries up to `after` names its transactions or spends their coins.
 pub(super) fn is_overtaken(armed: &Armed, after: u64, calls: &Calls, records: &Records) -> bool {
     let catalog = &records.catalog;
     if after >= records.highest_index() && calls.is_idle() {
@@ -19,10 +18,11 @@ pub(super) fn is_overtaken(armed: &Armed, after: u64, calls: &Calls, records: &R
     let Ok(arming) = armed.open() else { return false };
     let is_unknown = |entry: &Entry| {
         let is_call = !entry.was_armed && (entry.is_of_group || !catalog.is_of_member());
-        let is_own = entry.submitter == Submitter::Wallet && catalog.is_committed(entry);
+        let is_own = entry.submitter == armed.owner && catalog.is_committed(entry);
         is_call && is_own && entry.index() > after
     };
     let subjects = armed.txids.iter().copied().map(Subject::Tx);
     let mut kin = subjects.chain(arming.coins().map(Subject::Coin)).flat_map(|it| catalog.find(it));
-    kin.any(|(_, entry)| is_unknown(entry)) || calls.has_wallets_call_on(arming.all_txs())
+    kin.any(|(_, entry)| is_unknown(entry))
+        || calls.has_wallets_call_on(armed.owner, arming.all_txs())
 }

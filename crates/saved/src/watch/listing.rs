@@ -17,7 +17,7 @@ use super::spend::{Spend, SpendState};
 use super::table::{Table, decode};
 use crate::disk::Store;
 use crate::transfer::{sealed, unsealed};
-use crate::{SavedReader, StorageError};
+use crate::{SavedReader, StorageError, Submitter};
 
 /// How much a wallet has heard of the spends of its outpoints.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,7 +70,7 @@ impl SpendCursor {
 impl SpendPage {
     /// `None` while the node is behind the cursor, or cannot yet tell of every row whether it is spent.
     pub(super) fn new(
-        (cursor, limit): (Option<SpendCursor>, usize),
+        (cursor, limit, viewer): (Option<SpendCursor>, usize, Option<Submitter>),
         (table, scan, store): (&Table, &Scan, &Store),
         chain: &Chain,
         pool: &Pool,
@@ -83,25 +83,34 @@ impl SpendPage {
         let (goal, first) = paging.unwrap_or((covered, 0));
         let goal = Mark { serial: goal.serial.min(covered.serial), ..goal };
 
+        let is_shown = |slot| viewer.is_none() || table.census.owner(slot).is_shown_to(viewer);
         let confirmed = table.findings.range(first..).filter_map(|(serial, found)| {
             let is_news = found.block.height > heard.block.height || *serial > heard.serial;
             let unwritten = |key: Key| store.unwritten(key.number()).cloned();
-            (is_news && found.is_active && found.block.height <= goal.block.height).then(|| {
+            (is_news
+                && found.is_active
+                && found.block.height <= goal.block.height
+                && is_shown(found.slot))
+            .then(|| {
                 let keys = [Key::Row(found.slot), Key::Finding(found.slot)];
                 (*serial, Item::Unread(found.slot, keys.map(unwritten)))
             })
         });
-        let pooled = scan.pooled.range(first..).filter_map(|(serial, &outpoint)| {
+        let pooled = scan.pooled.range(first..).filter_map(|(serial, &(outpoint, owner))| {
+            owner.is_shown_to(viewer).then_some(())?;
             let spender = Some(Spender::of(pool.tx(pool.spender(&outpoint)?)?));
             Some((*serial, Item::Read(Spend { outpoint, spender, state: SpendState::Pooled })))
         });
-        let sought = scan.searching.range(first..).map(|(serial, sought)| {
-            let (outpoint, state) = (sought.outpoint, SpendState::Searching);
-            (*serial, Item::Read(Spend { outpoint, spender: None, state }))
-        });
-        let forgotten = scan.forgotten.range(first..).filter_map(|(serial, &outpoint)| {
+        let sought = scan.searching.range(first..).filter(|(_, it)| is_shown(it.slot)).map(
+            |(serial, sought)| {
+                let (outpoint, state) = (sought.outpoint, SpendState::Searching);
+                (*serial, Item::Read(Spend { outpoint, spender: None, state }))
+            },
+        );
+        let forgotten = scan.forgotten.range(first..).filter_map(|(serial, &(outpoint, owner))| {
             let spend = Spend { outpoint, spender: None, state: SpendState::Forgotten };
-            (!pool.contains(&outpoint.txid)).then_some((*serial, Item::Read(spend)))
+            (owner.is_shown_to(viewer) && !pool.contains(&outpoint.txid))
+                .then_some((*serial, Item::Read(spend)))
         });
         let mut items = BTreeMap::from_iter(sought.take(limit + 1));
         let is_searching = !items.is_empty();

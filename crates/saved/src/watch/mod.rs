@@ -6,7 +6,7 @@
 //! | Part | What it owns or does |
 //! |---|---|
 //! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
-//! | [`bids`], [`table`] | An index of the rows, and the findings. |
+//! | [`census`], [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`claims`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
@@ -16,7 +16,7 @@
 mod adoption;
 mod armed;
 mod armed_page;
-mod bids;
+mod census;
 mod changes;
 mod claims;
 mod clearance;
@@ -109,7 +109,7 @@ pub(super) struct Watcher {
     /// Rows that have fired, and that an `abandonarmed` is about to remove.
     leaving: Vec<Slot>,
     /// The abandonments under way that may end rows. The RPC server bounds these.
-    abandoning: BTreeMap<CallId, Txid>,
+    abandoning: BTreeMap<CallId, (Txid, Submitter)>,
     seed: u64,
 }
 
@@ -191,11 +191,11 @@ impl Watcher {
     /// may have yet to be removed.
     pub fn armed_with(
         &self,
-        txid: Txid,
+        (txid, viewer): (Txid, Option<Submitter>),
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Option<(Armed, Timestamp)>, StorageError> {
-        let mut rows = self.table.holding(txid, &reconciler.records.store)?;
+        let mut rows = self.table.holding((txid, viewer), &reconciler.records.store)?;
         rows.sort_by_key(|(_, row)| (row.stamp, row.serial));
         for (slot, row) in rows.iter().rev() {
             if let Some(armed) = row.item.armed()
@@ -214,23 +214,23 @@ impl Watcher {
         ArmedPage::read(query, &self.table, store)
     }
 
-    pub fn bids(&self) -> &bids::Bids {
-        &self.table.bids
+    pub fn census(&self) -> &census::Census {
+        &self.table.census
     }
 
     /// So many of the armed records from a slot on that cannot pay `price`.
     pub fn under_price(
         &self,
-        price: Priority,
+        sought: (Priority, Option<Submitter>),
         (start, limit): (u32, usize),
         store: &Store,
     ) -> Result<ArmedPage, StorageError> {
-        let slots = self.table.bids.under(price, Slot(start));
+        let slots = self.table.census.under(sought, Slot(start));
         ArmedPage::of((slots, limit), |_| true, &self.table, store)
     }
 
     pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
-        if let Some(row::Item::Tombstone(row::Removal::Channel(funding))) = change.next_item() {
+        if let Some(row::Item::Tombstone(row::Removal::Channel(funding), _)) = change.next_item() {
             let rows = self.table.channel(*funding, Slot(0));
             self.leaving.extend(rows.filter(|slot| self.table.fired.contains(*slot)));
         }
@@ -361,7 +361,7 @@ impl Watcher {
         if table.armed.is_empty() {
             return;
         }
-        let may_end = record.submitter == Submitter::Wallet && record.is_of_a_call();
+        let may_end = record.submitter.is_wallet() && record.is_of_a_call();
         let coins = record.submitted_txs().filter(|_| may_end).flat_map(Tx::outpoints);
         let subjects = coins.map(Subject::Coin).chain(record.names().map(Subject::Tx));
         let listeners = subjects.flat_map(|subject| table.listeners_of(subject));
@@ -406,7 +406,7 @@ impl Watcher {
 
     pub fn spends(
         &self,
-        query: (Option<SpendCursor>, usize),
+        query: (Option<SpendCursor>, usize, Option<Submitter>),
         store: &Store,
         chain: &Chain,
         pool: &Pool,

@@ -15,7 +15,7 @@ use super::row::{Item, Removal, Stamped};
 use crate::catalog::Entry;
 use crate::disk::Store;
 use crate::reconciler::Reconciler;
-use crate::record::{ArmedRows, Fuse, Record, RecordKind};
+use crate::record::{ArmedRows, Fuse, Record, Submitter};
 use crate::records::Records;
 use crate::{CallId, Ending, Reply, StorageError, Timestamp};
 
@@ -24,12 +24,12 @@ impl Watcher {
     pub fn begin_abandonment(
         &mut self,
         id: CallId,
-        txid: Txid,
+        (txid, owner): (Txid, Submitter),
         records: &Records,
         clock: Clock,
     ) -> Result<Option<Box<ArmedRows>>, StorageError> {
         let mut found = ArmedRows::default();
-        for (slot, row) in self.table.holding(txid, &records.store)? {
+        for (slot, row) in self.table.holding((txid, Some(owner)), &records.store)? {
             if let Some(armed) = row.item.armed()
                 && let Ok(arming) = armed.open()
                 && !is_needless((slot, &row), &self.table, records)?
@@ -38,12 +38,12 @@ impl Watcher {
                 found.premise = armed.premise();
             }
         }
-        if self.changes.arms(txid) {
+        if self.changes.arms((txid, owner)) {
             self.changes.stamp_waiting(|| records.store.stamps.take(clock));
             found.pending_index = Some(records.highest_index() + 1);
         }
         let is_armed = found.pending_index.is_some() || !found.fired.is_empty();
-        self.abandoning.extend(is_armed.then_some((id, txid)));
+        self.abandoning.extend(is_armed.then_some((id, (txid, owner))));
         Ok(is_armed.then(|| Box::new(found)))
     }
 
@@ -54,11 +54,12 @@ impl Watcher {
         records: &Records,
     ) -> Option<(CallId, Reply)> {
         let is_saved = matches!(reply, Reply::Abandoned(Ok(())) | Reply::Behind(_));
-        let tombstone = self.abandoning.remove(&id).filter(|_| is_saved).and_then(|txid| {
-            let is_abandonment = |entry: &Entry| entry.kind == RecordKind::Abandonment;
-            let (_, saved) = records.named(txid, is_abandonment).next()?.ok()?;
-            Some(Stamped(Item::Tombstone(Removal::Armed(txid)), Some(saved.timestamp)))
-        });
+        let tombstone =
+            self.abandoning.remove(&id).filter(|_| is_saved).and_then(|(txid, owner)| {
+                let is_abandonment = |entry: &Entry| entry.abandons(owner);
+                let (_, saved) = records.named(txid, is_abandonment).next()?.ok()?;
+                Some(Stamped(Item::Tombstone(Removal::Armed(txid), owner), Some(saved.timestamp)))
+            });
         let Some(tombstone) = tombstone else { return Some((id, reply)) };
         self.changes.clear_away(id, WatchChange::copy(vec![(tombstone, None)]), reply);
         None
@@ -68,7 +69,7 @@ impl Watcher {
     pub fn may_adopt(&self, record: &Record, store: &Store) -> bool {
         let funding = record.fuse.as_ref().and_then(|fuse| fuse.funding);
         funding.filter(|_| record.after.is_some()).is_none_or(|funding| {
-            let disarmed_at = self.disarmed_at(funding, store);
+            let disarmed_at = self.disarmed_at((funding, record.submitter), store);
             disarmed_at.is_ok_and(|at| !at.is_some_and(|at| record.was_asleep_at(at, true)))
         })
     }
@@ -96,11 +97,13 @@ impl Watcher {
         reconciler: &mut Reconciler,
         chain: &dyn ChainView,
     ) -> Result<(), StorageError> {
-        let Some(at) = self.disarmed_at(funding, &reconciler.records.store)? else { return Ok(()) };
         let fired = reconciler.records.catalog.find(Fuse::channel(funding)).map(|(slot, _)| slot);
         for slot in BTreeSet::from_iter(fired) {
             let records = &reconciler.records;
             let Some(entry) = records.catalog.get(slot).filter(|it| it.is_wanted()) else {
+                continue;
+            };
+            let Some(at) = self.disarmed_at((funding, entry.submitter), &records.store)? else {
                 continue;
             };
             let (record, is_unlogged) =
@@ -134,10 +137,11 @@ impl Watcher {
     /// A member's own tombstone counts once the log has it, so that all members agree.
     fn disarmed_at(
         &self,
-        funding: OutPoint,
+        (funding, owner): (OutPoint, Submitter),
         store: &Store,
     ) -> Result<Option<Timestamp>, StorageError> {
-        let found = self.table.tombstones_for(Removal::Channel(funding), store)?.into_iter();
+        let found =
+            self.table.tombstones_for((Removal::Channel(funding), owner), store)?.into_iter();
         Ok(found.filter(|(slot, _)| !self.table.is_own(*slot)).map(|(_, row)| row.stamp).max())
     }
 }

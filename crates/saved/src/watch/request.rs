@@ -7,7 +7,9 @@ use ferro_chain::{OutPoint, Txid};
 use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::Slot;
-use crate::{BatchId, Context, Ending, ImportOutcome, StorageError, Timestamp};
+use crate::{
+    Allowance, BatchId, Context, Ending, ImportOutcome, StorageError, Submitter, Timestamp,
+};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
 pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
@@ -19,6 +21,8 @@ pub struct WatchChange {
     pub(super) source: Source,
     /// The calls of one batch take no effect behind one that is void.
     pub(crate) batch: Option<BatchId>,
+    /// Whose call it is, and that one's own quota if it is a named account.
+    pub(super) caller: (Submitter, Option<Allowance>),
     /// For the tombstone that is next: where its channel's rows go on.
     pub(super) progress: Slot,
     /// What has become of copies so far.
@@ -52,6 +56,11 @@ pub enum WatchLimit {
     /// So many bytes.
     #[error("armed records may take {0} bytes: abandon some, or raise saved.armed_quota_bytes")]
     Armed(u64),
+    /// One of a named account's own, by its name and its value.
+    #[error(
+        "this account is at its `{0}` of {1}: end what it no longer needs, or ask its operator for more"
+    )]
+    Account(&'static str, u64),
     /// The records of one transaction.
     #[error("at most {MAX_ARMED_PER_TXID} armed records may hold or wait for one transaction")]
     Crowded,
@@ -60,22 +69,39 @@ pub enum WatchLimit {
 impl WatchChange {
     /// Watches those of `outpoints` that are not watched yet.
     pub fn watch(outpoints: Vec<OutPoint>) -> Self {
-        Self::call(outpoints.into_iter().map(Item::Watch))
+        Self::call(outpoints.into_iter().map(|coin| Item::Watch(coin, Submitter::WALLET)))
     }
 
     /// Forgets those that are, and their spends.
     pub fn unwatch(outpoints: Vec<OutPoint>) -> Self {
-        Self::call(outpoints.into_iter().map(Removal::Watch).map(Item::Tombstone))
+        Self::call(
+            outpoints
+                .into_iter()
+                .map(|coin| Item::Tombstone(Removal::Watch(coin), Submitter::WALLET)),
+        )
     }
 
     /// Ends the armed records that name this funding outpoint.
     pub fn disarm_channel(funding: OutPoint) -> Self {
-        Self::call([Item::Tombstone(Removal::Channel(funding))])
+        Self::call([Item::Tombstone(Removal::Channel(funding), Submitter::WALLET)])
     }
 
     /// The change that saves this record.
     pub fn arm(armed: Armed) -> Self {
         Self::call([Item::Armed(Box::new(armed))])
+    }
+
+    /// Makes a call that of an account. Copies keep their owners.
+    pub fn made_by(mut self, owner: Submitter, allowance: Option<Allowance>) -> Self {
+        if self.source == Source::Call {
+            self.caller = (owner, allowance);
+            for step in &mut self.steps {
+                if let Step::Add(Stamped(item, _), _) = step {
+                    item.set_owner(owner);
+                }
+            }
+        }
+        self
     }
 
     pub(super) fn copy(items: Vec<(Stamped, Option<Finding>)>) -> Self {
@@ -95,12 +121,12 @@ impl WatchChange {
         Self { source: Source::Copy, ..self }
     }
 
-    /// Drops what a member of f7429a71 could not read. It fails if that would be a slot.
+    /// Drops what a member of f7429a71 could not read. It fails if that would be a slot or an account.
     pub(super) fn fit_to_group(&mut self, cx: &Context<'_>) -> Result<(), StorageError> {
         let is_upgraded = cx.log.as_deref().is_none_or(|log| log.is_upgraded());
-        if !is_upgraded && self.steps.iter().any(|step| step.item().and_then(Item::claim).is_some())
-        {
-            return Err(StorageError::Failed("slots need every member to be upgraded".into()));
+        let is_new = |item: &Item| item.claim().is_some() || item.owner().account().is_some();
+        if !is_upgraded && self.steps.iter().filter_map(Step::item).any(is_new) {
+            return cx.require_upgrade("slots and accounts");
         }
         for step in &mut self.steps {
             if let Step::Add(Stamped(Item::Armed(armed), _), _) = step {
@@ -114,18 +140,25 @@ impl WatchChange {
     }
 
     /// Whether it arms a record that holds this transaction.
-    pub(super) fn arms(&self, txid: Txid) -> bool {
-        self.next_item().is_some_and(|item| item.holds(txid))
+    pub(super) fn arms(&self, (txid, owner): (Txid, Submitter)) -> bool {
+        self.next_item().is_some_and(|item| item.holds(txid) && item.owner() == owner)
     }
 
     pub(super) fn of(source: Source, steps: impl IntoIterator<Item = Step>) -> Self {
         let (steps, progress) = (steps.into_iter().collect(), Slot(0));
-        Self { steps, source, batch: None, progress, outcome: ImportOutcome::Known }
+        Self {
+            steps,
+            source,
+            batch: None,
+            caller: Default::default(),
+            progress,
+            outcome: ImportOutcome::Known,
+        }
     }
 
     pub(super) fn is_of_channel(&self) -> bool {
         self.source == Source::Call
-            && matches!(self.next_item(), Some(Item::Tombstone(Removal::Channel(_))))
+            && matches!(self.next_item(), Some(Item::Tombstone(Removal::Channel(_), _)))
     }
 
     /// Whether it takes rows out. The order of calls matters only if they differ in this.

@@ -12,7 +12,7 @@ use super::slots::Slot;
 use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::record::Fired;
-use crate::{Memo, Timestamp};
+use crate::{Memo, Submitter, Timestamp};
 
 /// The table's part of the store. A lone node writes in order of key, so the mark follows the findings.
 pub(crate) const KEYS: Range<u64> = 1 << 62..1 << 63;
@@ -26,6 +26,8 @@ const HAS_STAMP: u8 = 0x80;
 const HAS_SIGHTINGS: u8 = 0x40;
 /// The same for its [`Memo`], which comes between the two.
 const HAS_MEMO: u8 = 0x20;
+/// The same for the id of a named account, which comes first of all.
+const HAS_ACCOUNT: u8 = 0x10;
 /// In the word that holds [`Row::judged_at`].
 const IS_COPY: u64 = 1 << 63;
 
@@ -61,10 +63,10 @@ pub(super) struct Stamped(pub Item, pub Option<Timestamp>);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Item {
-    Watch(OutPoint),
+    Watch(OutPoint, Submitter),
     Armed(Box<Armed>),
-    /// It ends the rows that it covers, if they have no later stamp, however they may come back.
-    Tombstone(Removal),
+    /// It ends those of its owner's rows that it covers, if they have no later stamp, however they may come back.
+    Tombstone(Removal, Submitter),
     /// The member whose store's id has this hash has [handed over](super::adoption) all its own rows.
     HandOver(Txid),
 }
@@ -84,9 +86,9 @@ pub(super) enum Removal {
 /// No two rows have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum RowId {
-    Watch(OutPoint),
+    Watch(OutPoint, Submitter),
     Armed(Txid),
-    Tombstone(Removal),
+    Tombstone(Removal, Submitter),
     HandOver(Txid),
 }
 
@@ -183,7 +185,7 @@ impl Key {
 
 impl Item {
     pub fn watched(&self) -> Option<OutPoint> {
-        if let Self::Watch(outpoint) = self { Some(*outpoint) } else { None }
+        if let Self::Watch(outpoint, _) = self { Some(*outpoint) } else { None }
     }
 
     pub fn armed(&self) -> Option<&Armed> {
@@ -194,10 +196,26 @@ impl Item {
     pub fn claim(&self) -> Option<(Txid, u64)> {
         match self {
             Self::Armed(armed) => {
-                armed.memo.claim.as_ref().map(|claim| (claim.key(), claim.sequence))
+                armed.memo.claim.as_ref().map(|claim| (claim.key(armed.owner), claim.sequence))
             }
-            Self::Tombstone(Removal::Claims(key, sequence)) => Some((*key, *sequence)),
+            Self::Tombstone(Removal::Claims(key, sequence), _) => Some((*key, *sequence)),
             _ => None,
+        }
+    }
+
+    pub fn owner(&self) -> Submitter {
+        match self {
+            Self::Watch(_, owner) | Self::Tombstone(_, owner) => *owner,
+            Self::Armed(armed) => armed.owner,
+            Self::HandOver(_) => Submitter::WALLET,
+        }
+    }
+
+    pub fn set_owner(&mut self, new: Submitter) {
+        match self {
+            Self::Watch(_, owner) | Self::Tombstone(_, owner) => *owner = new,
+            Self::Armed(armed) => armed.owner = new,
+            Self::HandOver(_) => {}
         }
     }
 
@@ -206,15 +224,17 @@ impl Item {
     }
 
     pub fn is_tombstone(&self) -> bool {
-        matches!(self, Self::Tombstone(_))
+        matches!(self, Self::Tombstone(..))
     }
 
     pub fn id(&self) -> RowId {
         match self {
-            Self::Watch(outpoint) => RowId::Watch(*outpoint),
+            Self::Watch(outpoint, owner) => RowId::Watch(*outpoint, *owner),
             Self::Armed(armed) => RowId::Armed(armed.id()),
-            Self::Tombstone(Removal::Claims(key, _)) => RowId::Tombstone(Removal::Claims(*key, 0)),
-            Self::Tombstone(removal) => RowId::Tombstone(*removal),
+            Self::Tombstone(Removal::Claims(key, _), owner) => {
+                RowId::Tombstone(Removal::Claims(*key, 0), *owner)
+            }
+            Self::Tombstone(removal, owner) => RowId::Tombstone(*removal, *owner),
             Self::HandOver(store) => RowId::HandOver(*store),
         }
     }
@@ -222,9 +242,9 @@ impl Item {
     /// What the index has it under.
     pub fn subjects(&self) -> impl Iterator<Item = Subject> {
         let only = match self {
-            Self::Watch(outpoint) => Some(Subject::Coin(*outpoint)),
+            Self::Watch(outpoint, _) => Some(Subject::Coin(*outpoint)),
             Self::Armed(_) => self.claim().map(|(key, _)| Subject::Tx(key)),
-            Self::Tombstone(removal) => Some(removal.subject()),
+            Self::Tombstone(removal, _) => Some(removal.subject()),
             Self::HandOver(store) => Some(Subject::Tx(*store)),
         };
         let txids =
@@ -302,19 +322,21 @@ impl Item {
         let noted = self.armed().filter(|it| it.best.is_some() || it.memo != Memo::default());
         let flag = stamp.map_or(0, |_| HAS_STAMP)
             | sightings.map_or(0, |_| HAS_SIGHTINGS)
-            | noted.map_or(0, |_| HAS_MEMO);
+            | noted.map_or(0, |_| HAS_MEMO)
+            | self.owner().account().map_or(0, |_| HAS_ACCOUNT);
         match self {
-            Self::Watch(outpoint) => outpoint.write(bytes.u8(flag)),
+            Self::Watch(outpoint, _) => outpoint.write(bytes.u8(flag)),
             Self::Armed(armed) if armed.goal == Goal::Rung => armed.write(bytes.u8(flag | 2)),
             Self::Armed(armed) => armed.write(bytes.u8(flag | 7).u8(armed.goal as u8)),
-            Self::Tombstone(Removal::Watch(outpoint)) => outpoint.write(bytes.u8(flag | 3)),
-            Self::Tombstone(Removal::Armed(txid)) => txid.write(bytes.u8(flag | 4)),
-            Self::Tombstone(Removal::Channel(funding)) => funding.write(bytes.u8(flag | 5)),
-            Self::Tombstone(Removal::Claims(key, sequence)) => {
+            Self::Tombstone(Removal::Watch(outpoint), _) => outpoint.write(bytes.u8(flag | 3)),
+            Self::Tombstone(Removal::Armed(txid), _) => txid.write(bytes.u8(flag | 4)),
+            Self::Tombstone(Removal::Channel(funding), _) => funding.write(bytes.u8(flag | 5)),
+            Self::Tombstone(Removal::Claims(key, sequence), _) => {
                 key.write(bytes.u8(flag | 8)).u64(*sequence)
             }
             Self::HandOver(store) => store.write(bytes.u8(flag | 6)),
         };
+        let bytes = self.owner().account().into_iter().fold(bytes, |bytes, id| bytes.u32(id));
         let bytes = sightings.iter().fold(bytes, |bytes, sightings| sightings.write(bytes));
         let bytes = noted.iter().fold(bytes, |bytes, armed| armed.memo.write(armed.best, bytes));
         stamp.iter().fold(bytes, |bytes, stamp| bytes.u64(stamp.0))
@@ -327,23 +349,26 @@ impl Codec for Stamped {
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
-        let kind = reader.u8()?;
-        let mut item = match kind & !(HAS_STAMP | HAS_SIGHTINGS | HAS_MEMO) {
-            0 => Item::Watch(Codec::read(reader)?),
+        let (kind, owner) = (reader.u8()?, Submitter::WALLET);
+        let mut item = match kind & !(HAS_STAMP | HAS_SIGHTINGS | HAS_MEMO | HAS_ACCOUNT) {
+            0 => Item::Watch(Codec::read(reader)?, owner),
             1 => Item::Armed(Box::new(Armed::read_without_height(reader)?)),
             2 => Item::Armed(Box::new(Codec::read(reader)?)),
-            3 => Item::Tombstone(Removal::Watch(Codec::read(reader)?)),
-            4 => Item::Tombstone(Removal::Armed(Codec::read(reader)?)),
-            5 => Item::Tombstone(Removal::Channel(Codec::read(reader)?)),
+            3 => Item::Tombstone(Removal::Watch(Codec::read(reader)?), owner),
+            4 => Item::Tombstone(Removal::Armed(Codec::read(reader)?), owner),
+            5 => Item::Tombstone(Removal::Channel(Codec::read(reader)?), owner),
             6 => Item::HandOver(Codec::read(reader)?),
             7 => {
                 let (goal, mut armed) = (Goal::read(reader)?, Box::new(Armed::read(reader)?));
                 armed.goal = goal;
                 Item::Armed(armed)
             }
-            8 => Item::Tombstone(Removal::Claims(reader.txid()?, reader.u64()?)),
+            8 => Item::Tombstone(Removal::Claims(reader.txid()?, reader.u64()?), owner),
             _ => return Err(WireError::Invalid("kind of row")),
         };
+        if kind & HAS_ACCOUNT != 0 {
+            item.set_owner(Submitter::of_account(reader.u32()?));
+        }
         if let Item::Armed(armed) = &mut item {
             if kind & HAS_SIGHTINGS != 0 {
                 armed.sightings = Some(Sightings::read(reader)?);

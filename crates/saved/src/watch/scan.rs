@@ -18,7 +18,7 @@ use super::slots::Slot;
 use super::spend::{Spend, SpendState};
 use super::table::{CHANNEL, Table, read};
 use crate::disk::Store;
-use crate::{Event, EventKind};
+use crate::{Event, EventKind, Submitter};
 
 /// For a block in memory about 5 ms: a justice waits for a turn of the main loop between any two slices. For one
 /// in the disk's cache, about 1 ms.
@@ -50,10 +50,10 @@ pub(super) struct Scan {
     /// The rows whose spends have left the chain, until that is told.
     undone: VecDeque<Slot>,
     /// By the serials of their rows. Some may have left the pool since the last block.
-    pub pooled: BTreeMap<u64, OutPoint>,
+    pub pooled: BTreeMap<u64, (OutPoint, Submitter)>,
     pub searching: BTreeMap<u64, Sought>,
     /// Outputs of transactions that a snapshot may have left out. Some may have shown up since the last block.
-    pub forgotten: BTreeMap<u64, OutPoint>,
+    pub forgotten: BTreeMap<u64, (OutPoint, Submitter)>,
     /// Those of these two kinds that are to be checked again once the blocks below a snapshot have come.
     postponed: BTreeMap<u64, Slot>,
     pub search: Search,
@@ -123,7 +123,7 @@ impl Scan {
             } else if let Some(watch) =
                 self.watch(slot, store).filter(|(_, watched)| *watched == coin)
             {
-                self.tell_pooled(watch, tx);
+                self.tell_pooled(watch, table.census.owner(slot), tx);
             }
         }
     }
@@ -230,9 +230,10 @@ impl Scan {
         }
         if txs.is_none() || end == count {
             (table.scanned_height, self.position) = (height, 0);
-            self.pooled.retain(|_, outpoint| cx.pool.spender(outpoint).is_some());
-            let is_known =
-                |_: &u64, coin: &mut OutPoint| chain.confirmed_height(&coin.txid).is_some();
+            self.pooled.retain(|_, (outpoint, _)| cx.pool.spender(outpoint).is_some());
+            let is_known = |_: &u64, (coin, _): &mut (OutPoint, _)| {
+                chain.confirmed_height(&coin.txid).is_some()
+            };
             for (serial, _) in self.forgotten.extract_if(.., is_known) {
                 // Its transaction may have come with the old blocks, which the scan does not read.
                 self.postponed
@@ -270,12 +271,13 @@ impl Scan {
     fn check(&mut self, slot: Slot, table: &mut Table, store: &mut Store, cx: &ScanContext<'_>) {
         let ScanContext { chain, pool, .. } = *cx;
         let Some((serial, outpoint)) = self.watch(slot, store) else { return };
+        let owner = table.census.owner(slot);
         if let Some(found) =
             table.findings.get_mut(&serial).filter(|found| found.block.is_in(chain))
         {
             found.is_active = true;
         } else if let Some(tx) = pool.spender(&outpoint).and_then(|key| pool.tx(key)) {
-            self.tell_pooled((serial, outpoint), tx);
+            self.tell_pooled((serial, outpoint), owner, tx);
         } else if chain.coin(&outpoint).is_none() && !self.searching.contains_key(&serial) {
             let genesis = (outpoint.txid == *GENESIS_TXID).then_some(1);
             let made_at = genesis.or_else(|| chain.confirmed_height(&outpoint.txid));
@@ -288,9 +290,12 @@ impl Scan {
             let Some(made_at) = made_at else {
                 if chain.has_forgotten()
                     && !pool.contains(&outpoint.txid)
-                    && self.forgotten.insert(serial, outpoint).is_none()
+                    && self.forgotten.insert(serial, (outpoint, owner)).is_none()
                 {
-                    self.tell(Spend { outpoint, spender: None, state: SpendState::Forgotten });
+                    self.tell(
+                        owner,
+                        Spend { outpoint, spender: None, state: SpendState::Forgotten },
+                    );
                 }
                 return;
             };
@@ -329,19 +334,27 @@ impl Scan {
     ) {
         self.forget(finding.serial);
         if table.record((slot, &finding), store, chain) {
-            self.tell(Spend::found(outpoint, finding));
+            self.tell(table.census.owner(slot), Spend::found(outpoint, finding));
         }
     }
 
-    fn tell(&mut self, spend: Spend) {
+    fn tell(&mut self, owner: Submitter, spend: Spend) {
         let spender = spend.spender.iter().map(|spender| spender.txid);
         let txids = [spend.outpoint.txid].into_iter().chain(spender).collect();
-        self.events.push(Event { txids, children: None, kind: EventKind::Spend(Box::new(spend)) });
+        self.events.push(Event {
+            txids,
+            children: None,
+            owner,
+            kind: EventKind::Spend(Box::new(spend)),
+        });
     }
 
-    fn tell_pooled(&mut self, (serial, outpoint): (u64, OutPoint), tx: &Tx) {
-        self.pooled.insert(serial, outpoint);
-        self.tell(Spend { outpoint, spender: Some(Spender::of(tx)), state: SpendState::Pooled });
+    fn tell_pooled(&mut self, (serial, outpoint): (u64, OutPoint), owner: Submitter, tx: &Tx) {
+        self.pooled.insert(serial, (outpoint, owner));
+        self.tell(
+            owner,
+            Spend { outpoint, spender: Some(Spender::of(tx)), state: SpendState::Pooled },
+        );
     }
 
     fn tell_undone(&mut self, slot: Slot, table: &mut Table, store: &Store) {
@@ -351,14 +364,17 @@ impl Scan {
             if let Some(Finding { block, spender, .. }) =
                 finding.filter(|_| !table.is_spent(serial))
             {
-                self.tell(Spend { outpoint, spender, state: SpendState::Undone(block) });
+                self.tell(
+                    table.census.owner(slot),
+                    Spend { outpoint, spender, state: SpendState::Undone(block) },
+                );
             }
         }
     }
 
     /// The serial and the outpoint of a row that watches one.
     fn watch(&mut self, slot: Slot, store: &Store) -> Option<(u64, OutPoint)> {
-        let Row { serial, item: Item::Watch(outpoint), .. } = self.row(slot, store)? else {
+        let Row { serial, item: Item::Watch(outpoint, _), .. } = self.row(slot, store)? else {
             return None;
         };
         Some((serial, outpoint))

@@ -7,13 +7,13 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::WireError;
 
 use super::armed::Armed;
-use super::bids::Bids;
+use super::census::Census;
 use super::codec::Codec;
 use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Removal, Row, Size};
 use super::slots::{Slot, SlotSet};
-use crate::StorageError;
 use crate::disk::Store;
 use crate::index::SubjectIndex;
+use crate::{StorageError, Submitter};
 
 /// Stands in the index for all the armed rows of a funding outpoint. A busy channel has too many for one tag.
 pub(super) const CHANNEL: Slot = Slot(Slot::END.0 - 1);
@@ -38,7 +38,7 @@ pub(super) struct Table {
     /// Those of the slots that hold armed records, and the disk that those take.
     pub armed: SlotSet,
     pub armed_bytes: u64,
-    pub bids: Bids,
+    pub census: Census,
     /// Those of them that claim a wallet's slot.
     pub claimants: SlotSet,
     /// For each that has a funding outpoint, that outpoint's tag and then its slot.
@@ -101,7 +101,7 @@ impl Table {
             index: SubjectIndex::with_capacity(seed, size.index_words as usize),
             armed,
             armed_bytes,
-            bids: Bids::default(),
+            census: Census::default(),
             claimants: SlotSet::default(),
             by_funding,
             loaded_fundings: Vec::with_capacity(
@@ -188,17 +188,17 @@ impl Table {
     ) -> Result<Vec<(Slot, Row)>, StorageError> {
         let mut found = Vec::new();
         for removal in item.removals().take_while(|_| !self.tombstones.is_empty()) {
-            found.extend(self.tombstones_for(removal, store)?);
+            found.extend(self.tombstones_for((removal, item.owner()), store)?);
         }
         Ok(found)
     }
 
     pub fn tombstones_for(
         &self,
-        removal: Removal,
+        (removal, owner): (Removal, Submitter),
         store: &Store,
     ) -> Result<Vec<(Slot, Row)>, StorageError> {
-        let is_its = |other: &Item| *other == Item::Tombstone(removal);
+        let is_its = |other: &Item| *other == Item::Tombstone(removal, owner);
         self.find_among(&self.tombstones, removal.subject(), is_its, store)
     }
 
@@ -273,9 +273,17 @@ impl Table {
             self.slots.members_from(Slot(0)).take_while(|slot| *slot < own.end).count();
     }
 
-    /// The armed rows that hold this transaction.
-    pub fn holding(&self, txid: Txid, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
-        self.find(Subject::Tx(txid), |item| item.holds(txid), store)
+    /// The armed rows that hold this transaction, and that `viewer` is shown.
+    pub fn holding(
+        &self,
+        (txid, viewer): (Txid, Option<Submitter>),
+        store: &Store,
+    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+        self.find(
+            Subject::Tx(txid),
+            |item| item.holds(txid) && item.owner().is_shown_to(viewer),
+            store,
+        )
     }
 
     /// The slots from `start` on of the rows that name `funding`, and perhaps those of another.
@@ -299,7 +307,7 @@ impl Table {
         self.lower_mark(row.serial.saturating_sub(1), store);
         self.save_size(store);
         self.index.insert(row.item.subjects(), slot.0);
-        if let Item::Tombstone(Removal::Channel(funding)) = row.item {
+        if let Item::Tombstone(Removal::Channel(funding), _) = row.item {
             self.just_disarmed.push(funding);
         }
         if let Some(funding) = self.add(slot, row) {
@@ -323,7 +331,7 @@ impl Table {
             }
         }
         self.tombstones_by_age.remove(&(row.serial, slot));
-        self.bids.set(slot, None);
+        self.census.count(slot, &row.item, false);
         let Self { watches, tombstones, listeners, claimants, .. } = self;
         [watches, tombstones, listeners, claimants].into_iter().for_each(|set| set.remove(slot));
         let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
@@ -406,20 +414,20 @@ impl Table {
     /// Does all but index it, and returns its funding.
     fn add(&mut self, slot: Slot, row: &Row) -> Option<OutPoint> {
         self.slots.insert(slot);
+        self.census.count(slot, &row.item, true);
         self.head.last_serial = self.head.last_serial.max(row.serial);
         match &row.item {
-            Item::Watch(_) => self.watches.insert(slot),
+            Item::Watch(..) => self.watches.insert(slot),
             Item::Armed(armed) => {
                 self.armed.insert(slot);
                 self.armed_bytes += armed.disk_bytes();
-                self.bids.set(slot, armed.best.map(Into::into));
                 armed.memo.claim.is_some().then(|| self.claimants.insert(slot));
                 // The very next arming must find it, if that spends the same coin.
                 if let Some(Ok(arming)) = armed.awaited.is_empty().then(|| armed.open()) {
                     self.listen(slot, arming.coins().map(Subject::Coin));
                 }
             }
-            Item::Tombstone(_) => {
+            Item::Tombstone(..) => {
                 self.tombstones.insert(slot);
                 self.tombstones_by_age.insert((row.serial, slot));
             }

@@ -10,7 +10,9 @@ mod peers;
 
 use axum::extract::{Query, State};
 use axum::routing::get;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
+use ferro_node::Submitter;
+use ferro_rpc::auth::Pass;
 use ferro_rpc::dashboard::{NODE_PAGE, RISKS_PER_PAGE, RisksWanted, files};
 use ferro_rpc::info::Status;
 
@@ -30,11 +32,17 @@ pub(super) fn routes() -> Router<Backend> {
 
 async fn show_risks(
     State(backend): State<Backend>,
+    Extension(pass): Extension<Pass>,
     Query(RisksWanted { after }): Query<RisksWanted>,
 ) -> Result<Json<risks::Page>, RpcError> {
-    Ok(Json(risks::read(&backend, risks::query(after.as_deref(), RISKS_PER_PAGE)?).await?))
+    let query =
+        risks::query(after.as_deref(), RISKS_PER_PAGE, pass.viewer().map(Submitter::of_account))?;
+    Ok(Json(risks::read(&backend, query).await?))
 }
 
-async fn show_status(State(backend): State<Backend>) -> Result<Json<Status>, RpcError> {
-    Ok(Json(status::read(&backend).await?))
+async fn show_status(
+    State(backend): State<Backend>,
+    Extension(pass): Extension<Pass>,
+) -> Result<Json<Status>, RpcError> {
+    Ok(Json(status::read(&backend, pass.viewer().map(Submitter::of_account)).await?))
 }

@@ -1,9 +1,10 @@
 //! A page of saved packages, each with its status.
 
-use axum::Json;
 use axum::extract::{self, State};
+use axum::{Extension, Json};
 use ferro_chain::Txid;
-use ferro_node::{Call, Listed, Listing, PackageState, Query, Reply};
+use ferro_node::{Call, Listed, Listing, PackageState, Query, Reply, Submitter};
+use ferro_rpc::auth::Pass;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -33,9 +34,10 @@ pub(super) struct Page {
 
 pub(super) async fn show(
     State(backend): State<Backend>,
+    Extension(pass): Extension<Pass>,
     extract::Query(wanted): extract::Query<Wanted>,
 ) -> Result<Json<Page>, RpcError> {
-    let mut listed = list(&backend, &wanted).await?;
+    let mut listed = list(&backend, &wanted, pass.viewer().map(Submitter::of_account)).await?;
     // Newest first, a cursor is a serial with its bits turned over.
     let next = (listed.len() > PAGE_PACKAGES).then(|| !(listed[PAGE_PACKAGES - 1].cursor as u64));
     listed.truncate(PAGE_PACKAGES);
@@ -46,7 +48,7 @@ pub(super) async fn show(
         // One at a time, so that a submission waits for at most one quote.
         let _turn = backend.long_reads[backend.role].lock().await;
         if let Reply::PackageStatus(Some(status)) =
-            backend.prompt.call(Call::PackageStatus(txid)).await?
+            backend.prompt.call(Call::OwnStatus(package.submitter, txid)).await?
         {
             packages.push(describe(txid, &package, &Status::from(&*status)));
         }
@@ -55,7 +57,11 @@ pub(super) async fn show(
 }
 
 /// Finds one more than a page, which tells whether there is another.
-async fn list(backend: &Backend, wanted: &Wanted) -> Result<Vec<Listed>, RpcError> {
+async fn list(
+    backend: &Backend,
+    wanted: &Wanted,
+    viewer: Option<Submitter>,
+) -> Result<Vec<Listed>, RpcError> {
     let states = match wanted.state.as_deref().filter(|_| wanted.txid.is_none()) {
         // The page counts these together, as the metrics do.
         Some("waiting") => vec![Some(PackageState::Waiting), Some(PackageState::Unknown)],
@@ -67,6 +73,7 @@ async fn list(backend: &Backend, wanted: &Wanted) -> Result<Vec<Listed>, RpcErro
         after: wanted.before.map(|serial| u128::from(!serial)),
         states: Some(states),
         txid: wanted.txid,
+        viewer,
         ..Query::default()
     };
     let mut listing =

@@ -194,7 +194,13 @@ fn listarmed(args: &Args) -> Result<Plan, RpcError> {
         next: Option<u32>,
     }
     let (funding, start) = (args.required("funding")?, args.optional("after")?.unwrap_or(0));
-    let query = ArmedQuery { funding: Some(funding), txid: None, start, limit: usize::MAX };
+    let query = ArmedQuery {
+        funding: Some(funding),
+        txid: None,
+        viewer: args.viewer(),
+        start,
+        limit: usize::MAX,
+    };
     Ok(read_armed(args, query, |ArmedPage { records, next, .. }| Page {
         armed: records.iter().map(|(armed, _)| Listed::of(armed)).collect(),
         next,

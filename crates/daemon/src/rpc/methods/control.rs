@@ -27,8 +27,11 @@ pub(super) const METHODS: &[Method] = &[
                  member is down, a renewal has been refused or a deadline is missed. `records` counts each state. A member's \
                  `state` is `leader`, `follower`, `catching-up` or `down`, and `behind` counts the committed \
                  changes that it lacks. A gateway gives each member's `node`, and the leader's as its own.",
-        plan: |_| {
-            Ok(Plan::task(|backend| async move { Answer::of(status::read(&backend).await?) }))
+        plan: |args| {
+            let viewer = args.viewer();
+            Ok(Plan::task(move |backend| async move {
+                Answer::of(status::read(&backend, viewer).await?)
+            }))
         },
     },
     Method {

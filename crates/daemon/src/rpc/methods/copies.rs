@@ -55,7 +55,7 @@ pub(super) const METHODS: &[Method] = &[
              leader gives -28\n  \
              - `behind`: a backup's `store`. The snapshot lists what to import first",
         )],
-        result: "`{packages: [{id, stamp, kind, state, feerate, ladder?: {rung, rungs, \
+        result: "`{packages: [{id, stamp, account?, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height, goal}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
                  total, unreadable?, store?: {id, position, complete, runs?, members?, stamp, clock}}`. `id` is the same on every \
                  node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `watches` or \
@@ -136,7 +136,7 @@ fn page_of_armed(args: &Args, options: Options, limit: usize) -> Result<Plan, Rp
     }
     let start = options.after.map_or(Ok(0), |text| u32::from_str_radix(&text, 16));
     let start = start.map_err(|_| bad("`after` is not valid"))?;
-    let query = ArmedQuery { funding: None, txid: options.txid, start, limit };
+    let query = ArmedQuery { funding: None, txid: options.txid, viewer: None, start, limit };
     Ok(read_armed(args, query, move |ArmedPage { records, next, total, .. }| {
         let entries = records.iter().map(|(armed, stamp)| {
             let record = (!options.brief).then(|| Hex(armed.export(*stamp)));
@@ -311,6 +311,7 @@ struct Page {
 struct Entry {
     id: String,
     stamp: u64,
+    account: Option<u32>,
     kind: &'static str,
     state: &'static str,
     feerate: f64,
@@ -404,6 +405,7 @@ impl Entry {
             id: format!("{:.16}", armed.id().to_string()),
             kind: if armed.ladder.is_some() { "ladder" } else { "package" },
             state: "armed",
+            account: armed.owner.account(),
             txids: Some(armed.shown_txids().iter().copied().map(Id::from).collect()),
             ..Self::default()
         }
@@ -417,6 +419,7 @@ impl Entry {
         Self {
             id: format!("{:016x}", listed.id.0),
             stamp: listed.timestamp.0,
+            account: listed.submitter.account(),
             kind: listed.kind.as_str(),
             state: listed.state.map_or(idle, PackageState::as_str),
             feerate: f64::from(listed.priority.0) / 1_000.,

@@ -1,5 +1,6 @@
 //! The methods, by group. Each file opens with its rows of the method table.
 
+mod accounts;
 mod arming;
 mod building;
 mod chain;
@@ -28,6 +29,7 @@ pub(super) const GROUPS: &[Group] = &[
     Group { title: "What is at risk", methods: risks::METHODS },
     Group { title: "Watching", methods: watching::METHODS },
     Group { title: "Arming", methods: arming::METHODS },
+    Group { title: "Accounts", methods: accounts::METHODS },
     Group { title: "Backups and copies", methods: copies::METHODS },
     Group { title: "Groups", methods: group::METHODS },
     Group { title: "The pool", methods: pool::METHODS },

@@ -1,6 +1,6 @@
 //! Labels, deadlines, and the records that would not make the next block.
 
-use ferro_node::{AtRisk, Call, Memo, Reply, RiskPage, RiskQuery, RiskStats, Rungs};
+use ferro_node::{AtRisk, Call, Memo, Reply, RiskPage, RiskQuery, RiskStats, Rungs, Submitter};
 use ferro_rpc::auth::Role;
 use ferro_rpc::info::{Risks, Worst};
 use serde::Serialize;
@@ -37,7 +37,7 @@ pub(super) const METHODS: &[Method] = &[Method {
         Param::optional("limit", Kind::Number, "100", "1 to 1,000; a page may have fewer"),
     ],
     result: "`{height, going_price, at_risk, missed, armed_under_price, records: [{txids, state, \
-             reason, label?, funding?, deadline_height?, blocks?, feerate, shortfall_sat?, refusal?, \
+             reason, account?, label?, funding?, deadline_height?, blocks?, feerate, shortfall_sat?, refusal?, \
              ladder?: {rung, rungs, top_feerate}}], next?, may_be_stale}`. `reason` is \
              `under-price`, `rival`, `refused`, `missing-ancestor`, or `late` if nothing keeps it out \
              any more. Feerates are in sat/vB.",
@@ -58,7 +58,7 @@ pub(super) fn noted(args: &Args, memo: Memo, call: Call) -> Result<Call, RpcErro
 
 fn listatrisk(args: &Args) -> Result<Plan, RpcError> {
     let limit = args.optional("limit")?.unwrap_or(100);
-    let query = query(args.optional::<String>("after")?.as_deref(), limit)?;
+    let query = query(args.optional::<String>("after")?.as_deref(), limit, args.viewer())?;
     let member = args.member.clone();
     Ok(Plan::task(move |backend| async move {
         let mut page = read(&backend, query).await?;
@@ -67,7 +67,11 @@ fn listatrisk(args: &Args) -> Result<Plan, RpcError> {
     }))
 }
 
-pub(in crate::rpc) fn query(after: Option<&str>, limit: u32) -> Result<RiskQuery, RpcError> {
+pub(in crate::rpc) fn query(
+    after: Option<&str>,
+    limit: u32,
+    viewer: Option<Submitter>,
+) -> Result<RiskQuery, RpcError> {
     let bad = |name, why: &str| Code::InvalidParameter.because(why).within(name);
     if !(1..=MAX_LIMIT).contains(&limit) {
         return Err(bad("limit", &format!("expected 1 to {MAX_LIMIT}")));
@@ -75,7 +79,7 @@ pub(in crate::rpc) fn query(after: Option<&str>, limit: u32) -> Result<RiskQuery
     let parse = |text| {
         RiskQuery::parse_cursor(text).ok_or_else(|| bad("after", "expected the `next` of a page"))
     };
-    Ok(RiskQuery { after: after.map(parse).transpose()?, limit: limit as usize })
+    Ok(RiskQuery { after: after.map(parse).transpose()?, limit: limit as usize, viewer })
 }
 
 /// One page. Long reads take turns, so a submission waits for at most two.
@@ -128,6 +132,7 @@ struct Listed {
     txids: Vec<Id>,
     state: &'static str,
     reason: &'static str,
+    account: Option<u32>,
     label: Option<String>,
     funding: Option<Value>,
     deadline_height: Option<u32>,
@@ -145,6 +150,7 @@ impl Listed {
             txids: record.txids.into_iter().map(Id::from).collect(),
             state: record.state.as_str(),
             reason: record.warning.hazard.as_str(),
+            account: record.submitter.account(),
             label: record.warning.label.map(|label| label.to_string()),
             funding: record.funding.map(|coin| json!({"txid": coin.txid, "vout": coin.vout})),
             deadline_height: record.warning.deadline_height,

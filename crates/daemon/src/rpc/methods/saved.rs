@@ -24,7 +24,7 @@ pub(super) const METHODS: &[Method] = &[
         about: "Reports on the latest saved package that holds a transaction. Error -5 if there is \
                 none, and -28 if the node may have lost it.",
         params: &[TXID],
-        result: "`{state, txids, stamp, label?, fee_sat?, deadline_height?, confirmations, refusal?, missing?, builders: {asked, \
+        result: "`{state, txids, stamp, account?, label?, fee_sat?, deadline_height?, confirmations, refusal?, missing?, builders: {asked, \
                  total, holding, refusing: [{builder, refusal, age_s}]}, builders_heard, \
                  heartbeat_age_s, may_be_stale}`. `state` is `pooled`, `waiting`, `unknown`, \
                  `confirmed`, `conflicted` or `armed`. A ladder's `txids` have its present rung. \
@@ -81,7 +81,9 @@ async fn markcomplete(backend: Backend) -> Outcome {
 
 fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {
     let member = args.member.clone();
-    Ok(Plan::question(Call::PackageStatus(args.required("txid")?), move |reply| {
+    let txid = args.required("txid")?;
+    let call = args.viewer().map_or(Call::PackageStatus(txid), |own| Call::OwnStatus(own, txid));
+    Ok(Plan::question(call, move |reply| {
         let lacks_leader = member.is_some_and(|member| member.may_be_stale());
         match reply {
             Reply::PackageStatus(Some(mut status)) => {
@@ -117,6 +119,7 @@ pub(in crate::rpc) struct Status {
     state: &'static str,
     txids: Vec<Id>,
     stamp: u64,
+    account: Option<u32>,
     label: Option<String>,
     fee_sat: Option<u64>,
     deadline_height: Option<u32>,
@@ -154,6 +157,7 @@ impl From<&PackageStatus> for Status {
             state: status.state.as_str(),
             txids: status.txids.iter().map(|&txid| txid.into()).collect(),
             stamp: status.timestamp.0,
+            account: status.submitter.account(),
             label: status.label.as_ref().map(ToString::to_string),
             fee_sat: status.fee_sat,
             deadline_height: status.deadline_height,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferro_chain::OutPoint;
-use ferro_node::{Call, Node, Reply, SavedReply, SpendCursor, SpendPage, WatchChange};
+use ferro_node::{Call, Node, Reply, SavedReply, SpendCursor, SpendPage, Submitter, WatchChange};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -124,8 +124,9 @@ fn listspends(args: &Args) -> Result<Plan, RpcError> {
     if !(1..=MAX_PAGE).contains(&limit) {
         return Err(Code::InvalidParameter.because(format!("limit {limit} is out of range")));
     }
+    let viewer = args.viewer();
     Ok(Plan::task(move |backend| async move {
-        let (page, freshness) = await_page(&backend, member, cursor, limit).await?;
+        let (page, freshness) = await_page(&backend, (member, viewer), cursor, limit).await?;
         Answer::from_disk(move || {
             let (cursor, more, undone_above) =
                 (Hex(page.cursor.to_bytes()), page.cursor.has_more(), page.undone_above);
@@ -139,13 +140,13 @@ fn listspends(args: &Args) -> Result<Plan, RpcError> {
 
 async fn await_page(
     backend: &Backend,
-    member: Option<MemberRequest>,
+    (member, viewer): (Option<MemberRequest>, Option<Submitter>),
     cursor: Option<SpendCursor>,
     limit: usize,
 ) -> Result<(SpendPage, Freshness), RpcError> {
     let look = move |node: &Node| {
         require_all_records(node, member.as_ref())?;
-        Ok((node.spends(cursor, limit), node.freshness().into()))
+        Ok((node.spends_for(viewer, cursor, limit), node.freshness().into()))
     };
     let started = Instant::now();
     loop {

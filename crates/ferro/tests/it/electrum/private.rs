@@ -2,6 +2,7 @@
 
 use super::operating::until_health;
 use super::*;
+use crate::router::accounts::network_with;
 use crate::tls::{LOOPBACK, SIGNED, issue};
 use crate::tools::{self, ferro};
 
@@ -60,6 +61,17 @@ fn a_private_client_has_a_wallets_quota_records_and_courier() {
     network.mine(1);
     until_health(&monitor, "/health", 200, "ok");
     assert_eq!(own.outcome(BROADCAST, json!([hex(&justice)])).unwrap_err()["code"], -27);
+}
+
+#[test]
+fn a_private_listener_with_an_accounts_password_saves_for_that_account() {
+    let network = network_with("[shop]\nid = 7\npassword = 'p'", "--set rpc.stranger_auth=s:1");
+    let node = &network[1];
+    let (server, address) = start(node, "shop:p", "");
+    until_health(&server.monitor(node), "/health?private", 200, "ok");
+    let tx = payment(0, 1_100);
+    assert_eq!(Wallet::connect(address).call(BROADCAST, json!([hex(&tx)])), id(&tx));
+    assert_eq!(node.status(&tx)["account"], 7);
 }
 
 #[test]

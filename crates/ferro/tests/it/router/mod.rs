@@ -1,5 +1,6 @@
 //! `ferro gateway` in front of a group: calls, faults, and what the client sees.
 
+pub mod accounts;
 mod armed_samples;
 mod arming;
 mod branches;

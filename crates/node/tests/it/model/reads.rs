@@ -29,7 +29,7 @@ pub fn name(export: &Export) -> Name {
 }
 
 pub fn armed(node: &Node) -> Vec<(Name, Armed)> {
-    let query = ArmedQuery { funding: None, txid: None, start: 0, limit: usize::MAX };
+    let query = ArmedQuery { viewer: None, funding: None, txid: None, start: 0, limit: usize::MAX };
     let rows = node.armed_page(query).expect("the disk can be read").records.into_iter();
     rows.map(|(it, _)| (Name::new(it.txids.iter().copied(), it.child_txids().len()), it)).collect()
 }

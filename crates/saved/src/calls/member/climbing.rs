@@ -129,7 +129,7 @@ impl Calls {
         let is_contested = |serial| {
             let slot = records.catalog.slot_of(serial).filter(|_| !line.is_empty());
             let record = slot.and_then(|slot| records.get(slot).ok());
-            record.is_some_and(|it| line.is_claimed_by_wallet(it.submitted_txs()))
+            record.is_some_and(|it| line.is_claimed_by(it.submitter, it.submitted_txs()))
         };
         let mut climbs = self.member.wishes.take_due(is_contested, cx.clock.now);
         climbs.retain(|climb| may_climb(*climb, reconciler));

@@ -30,7 +30,7 @@ use crate::disk::format::{Body, Serial};
 use crate::log::patience_for;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
-use crate::{CallId, Reply, Routing, Submitter};
+use crate::{CallId, Reply, Routing};
 
 /// How long a call that logs nothing waits for a majority.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -198,7 +198,7 @@ impl Calls {
         let record = &draft.body.record;
         let committed = reconciler.records.highest_index();
         if let Some(Routing { after, .. }) = call.position.routing
-            && call.submitter == Submitter::Wallet
+            && call.submitter.is_wallet()
             && !is_for_the_log
             && self.member.armings.has_missed((record, after), committed)
         {
@@ -242,8 +242,13 @@ impl Calls {
             return Ok(Outcome::Blocked);
         }
         let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
-        if call.is_some_and(|call| !call.is_free) {
-            draft = self.quota.admit((&size, draft), &self.writing, &reconciler.records, cx)?;
+        if let Some(call) = call.filter(|call| !call.is_free) {
+            draft = self.quota.admit(
+                (&size, draft, call.allowance),
+                &self.writing,
+                &reconciler.records,
+                cx,
+            )?;
         }
         if is_parked {
             self.park_call(draft, reconciler, cx)?;

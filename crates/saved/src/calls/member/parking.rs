@@ -27,7 +27,7 @@ use crate::context::Context;
 use crate::disk::format::{Body, RecordState, Serial};
 use crate::event::Ending;
 use crate::reconciler::Reconciler;
-use crate::record::{Record, RecordKind, Submitter};
+use crate::record::{Record, RecordKind};
 use crate::{CallId, Import, Reply, StorageError};
 
 /// One request has at most this many records, and so many take the pace: 12,800 a second.
@@ -214,13 +214,14 @@ impl Calls {
             let (submitter, is_fired) = (body.record.submitter, body.record.fuse.is_some());
             let request = Request::Import(Box::new(Import { body, record_state }));
             let mut footprint = self.footprint(&request);
-            footprint.is_wallets = submitter == Submitter::Wallet && !is_fired;
+            footprint.caller = (!is_fired).then_some(submitter);
             let (id, position) = (CallId(0), Position::default());
             // The member that has parked it has let it in already.
             let call = Waiting {
                 id,
                 request,
                 submitter,
+                allowance: None,
                 memo: None,
                 position,
                 is_adoption: true,

@@ -13,7 +13,7 @@ fn rigs() -> [Rig; 3] {
 /// The refusal that a test and then a submission both give.
 fn judge(rig: &mut Rig, txs: &[&Tx], cap: FeeCap) -> Option<Refusal> {
     let (txs, max_feerate) = (Vec::from_iter(txs.iter().copied().cloned()), Some(cap));
-    let test = Test { txs: txs.clone(), max_feerate, submitter: Submitter::Wallet };
+    let test = Test { txs: txs.clone(), max_feerate, submitter: Submitter::WALLET };
     rig.with(|saved, cx| saved.handle_test(CallId(0), test, cx));
     let tested = rig.replies.remove(&CallId(0)).unwrap();
     let reply = rig.answer(Request::Submit(Submission { txs, max_feerate, by_courier: true }));

@@ -20,7 +20,7 @@ impl Rig {
 
     /// The refusal that a test and then a submission both give.
     fn refusal_of(&mut self, txs: &[&Tx]) -> Option<Refusal> {
-        let (max_feerate, submitter) = (None, Submitter::Wallet);
+        let (max_feerate, submitter) = (None, Submitter::WALLET);
         let test = Test { txs: txs.iter().copied().cloned().collect(), max_feerate, submitter };
         self.with(|saved, cx| saved.handle_test(CallId(0), test, cx));
         let (tested, call) = (self.replies.remove(&CallId(0)).unwrap(), self.send(txs));

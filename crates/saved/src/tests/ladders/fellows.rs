@@ -4,6 +4,7 @@ use ferro_pool::Advice;
 
 use super::hindrances::{FAR, assert_all_on_first_rungs, outbid_by, relay, rungs};
 use crate::tests::*;
+use crate::{LadderSubmission, Submitter};
 
 #[test]
 fn a_ladder_that_is_too_cheap_for_a_block_starts_no_fight_in_a_full_cluster() {
@@ -91,4 +92,28 @@ fn no_ladder_pays_again_for_a_rival_that_another_has_replaced_in_its_call() {
     assert!(rig.pool.contains(&first[4].txid()) && rig.pool.contains(&second[0].txid()));
     // The builders may never take the first one.
     assert_eq!(rig.place_of(&second).0, 4);
+}
+
+#[test]
+fn two_accounts_that_pay_for_the_same_commitment_start_no_fight() {
+    for mut rig in [relay(), Rig::leader()] {
+        // The ledger's rules have no named accounts.
+        rig.audit = None;
+        let (commitment, _) = rescue(0, 1);
+        let ladders = [1, 2].map(|id| {
+            let children =
+                rungs(spend(&[Utxo::anchor_of(&commitment), coin(id)], 0).version(3), 1_000);
+            let ladder = LadderSubmission {
+                parents: vec![commitment.clone()],
+                children: children.clone(),
+                deadline_height: FAR,
+                rung_is_goal: false,
+            };
+            let sequence = Sequence { submitter: Submitter::of_account(id), ..Sequence::default() };
+            let call = rig.call_in(sequence, Request::Ladder(ladder));
+            assert!(matches!(rig.reply(call), Reply::Ladder(Ok(answer)) if answer.verdict.is_ok()));
+            children
+        });
+        assert_all_on_first_rungs(&mut rig, &ladders);
+    }
 }

@@ -95,7 +95,7 @@ fn a_forged_parent_takes_the_place_of_no_valid_one() {
     for order in [[&valid, &forged], [&forged, &valid]] {
         let mut rig = Rig::new(Limits::default());
         for tx in order {
-            rig.with(|saved, cx| saved.remember_parent(tx.clone(), Submitter::Stranger, cx));
+            rig.with(|saved, cx| saved.remember_parent(tx.clone(), Submitter::STRANGER, cx));
         }
         rig.submit_as_stranger(&[&spend(&[Utxo::of(&valid, 0)], 1_000).build()]).unwrap();
     }

@@ -163,7 +163,8 @@ impl Channel {
         let txid = Some(self.own_txs(record)[0].txid());
         let mut listing = Listing::new(Query { txid, ..Query::default() }, 100);
         while !node.list_saved(&mut listing).ok()? {}
-        let armed = node.armed_page(ArmedQuery { funding: None, txid, start: 0, limit: 100 });
+        let armed =
+            node.armed_page(ArmedQuery { viewer: None, funding: None, txid, start: 0, limit: 100 });
         let is_saved = listing.into_page().iter().any(|listed| listed.state.is_some());
         Some(is_saved || !armed.ok()?.records.is_empty())
     }

@@ -1,0 +1,31 @@
+# Accounts
+
+**Each record, row and event has an owner, and one rule says whose records a call may see and end. Only the server that checks passwords has the list.**
+
+## The problem
+
+A provider had one wallet password. Any customer who held it could disarm any channel, and all shared one quota.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A store for each account | No. Ten thousand stores would each sync, and each need its own place in a group's log. |
+| The list in the group's log | No. It needs calls to edit it, and puts passwords into backups. |
+| A file at every node | No. Members whose files differ would judge a call differently. |
+| A file where clients connect, and each call brings its account's id and quotas | Chosen. A gateway sends them in `Ferro-Account`, which needs the operator's password. |
+
+## Smaller decisions
+
+- **Strangers and the wallet became two values of the same type.** One exception is left: the wallet reaches the strangers' records, since they cannot abandon their own.
+- **The operator writes the ids.** A name can then change, and a gateway stores nothing.
+- **Another account's ladder is a rival**, since it may be the counterparty. It is not outbid if both only pay for the same parents.
+- **A refused file's reason goes only to the log**, since it may quote a password.
+- **An account's stream of events ends with its password.**
+
+## What is left
+
+- The operator cannot end a named account's record, but by that account's password.
+- The request queues, the log of events, the remembered parents and the cap on tombstones are shared. A flood delays another account's calls, though not its armed records.
+- `fees_sat` covers only the records that are still kept.
+- The check of promises, the ledger's audit and the model know no named accounts.
