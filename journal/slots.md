@@ -25,4 +25,4 @@ Two states of one channel were armed as timed closes, and the older confirmed. T
 
 ## What is left
 
-A node that is restored from an old backup cannot know of a later state. The manual says to arm the latest first. The lab's check of promises arms no slots.
+[A leader that lacks two blocks](bugs/trailing-leader-takes-the-state-after-a-public-one.md) can take the state after a public one. A node that is restored from an old backup cannot know of a later state. The manual says to arm the latest first. The lab's check of promises arms no slots.

@@ -8,12 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-732 of 757 are fixed, and 13 are physical limits.
+733 of 757 are fixed, and 13 are physical limits.
 
 ## Open
 
-- After a bump of a close that has fired from a slot, a higher `sequence` is acknowledged while the node still offers the old commitment. Revoke no state once its close has fired. ([Details](bump-of-a-fired-state-frees-its-slot.md))
-- If a leader fails just as it fires a close from a slot, a successor that lacks the last block acknowledges a higher `sequence`, although the old state is public. Revoke no state within a few blocks of its locktime. ([Details](trailing-leader-takes-the-state-after-a-public-one.md))
+- If a leader fails just as it fires a close from a slot, a successor that lacks two blocks, or one if the lock is by time, acknowledges a higher `sequence`, although the old state is public. Revoke no state within a few blocks of its locktime. ([Details](trailing-leader-takes-the-state-after-a-public-one.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
@@ -42,7 +41,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [batch-abandons-the-submission-behind-it](batch-abandons-the-submission-behind-it.md) | 1 | lost data | fixed |
 | [bump-ends-more-than-it-replaces](bump-ends-more-than-it-replaces.md) | 1 | lost data | fixed |
 | [bump-misses-a-groups-fresh-firing](bump-misses-a-groups-fresh-firing.md) | 1 | lost data | fixed |
-| [bump-of-a-fired-state-frees-its-slot](bump-of-a-fired-state-frees-its-slot.md) | 1 | lost data, wrong answer | **open** |
+| [bump-of-a-fired-state-frees-its-slot](bump-of-a-fired-state-frees-its-slot.md) | 1 | lost data, wrong answer | fixed |
 | [catching-up-leaves-no-remainder](catching-up-leaves-no-remainder.md) | 1 | lost data | fixed |
 | [clock-ends-an-acknowledged-package](clock-ends-an-acknowledged-package.md) | 1 | lost data | fixed |
 | [conflict-of-a-side-member-ends-the-rungs](conflict-of-a-side-member-ends-the-rungs.md) | 1 | lost data | fixed |

@@ -1,15 +1,11 @@
 # bump-of-a-fired-state-frees-its-slot
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, wrong answer
 - **Found by:** an independent attempt to break [slots](../slots.md)
 - **Cases:** `next_state_is_refused_after_a_bump_of_the_fired_one`
-- **Tests:** none
-
-## Known issue
-
-After a bump of a close that has fired from a slot, a higher `sequence` is acknowledged while the node still offers the old commitment. Revoke no state once its close has fired.
+- **Tests:** `the_next_state_is_refused_while_a_bump_offers_the_old_one_and_once_that_has_confirmed`
 
 ## How it showed
 
@@ -17,4 +13,12 @@ A commitment and its timed child fire from a slot, and the next sequence is righ
 
 ## Cause
 
-The bump supersedes the fired record, and has no slot of its own. `fault_in_slot` looks only for open records that have one.
+The bump supersedes the fired record, and has no slot of its own. `fault_in_slot` looked only for open records that have one.
+
+## Fix
+
+It also looks at the slot's ended records, and refuses while any record of that account still has one of their transactions. That holds for as long as the ended record is kept.
+
+## Cost
+
+An arming reads each state of its slot that has fired.

@@ -6,7 +6,7 @@ from harness import CASES, Net, Node, case, happens, need, promise, run_cases, w
 from ferro import RpcError, Tx, coin
 
 CASES.clear()  # those of groups_cases
-LOCK_HEIGHT = 3
+LOCK_HEIGHT = 6
 
 
 def close(sequence: int, lock_height: int = LOCK_HEIGHT) -> tuple[Tx, Tx]:
@@ -46,10 +46,9 @@ def next_state_at_a_new_leader(others_trail: bool) -> object:
     with Group(delay=0.15) as group:
         leader, *others = group.settled()
         need(is_success(arm(group.gateway, 1)), "the first state was refused")
-        group.block()
         for member in others:
             group.cut(member, [group.builder], others_trail)
-        group.builder.mine()
+        group.builder.mine(LOCK_HEIGHT - 1)
         need(happens(lambda: group.builder.holds(commitment), 20, 0.001), "the first state did not fire")
         group.cut(leader, others)
         leader.kill()
@@ -64,7 +63,7 @@ def next_state_at_a_new_leader(others_trail: bool) -> object:
 
 
 @case
-def next_state_is_refused_by_a_leader_that_lacks_the_block_that_fired_the_old_one() -> None:
+def next_state_is_refused_by_a_leader_that_lacks_several_blocks() -> None:
     need(isinstance(next_state_at_a_new_leader(False), RpcError), "the control was not refused")
     promise(not is_success(next_state_at_a_new_leader(True)), "the next state was armed while the builder holds the old one")
 

@@ -10,7 +10,7 @@ use ferro_chain::{ChainView, OutPoint, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 
-use super::armed::{Armed, Arming};
+use super::armed::{Armed, Arming, Lock};
 use super::row::{Key, Row};
 use super::table::{Table, read};
 use crate::context::Context;
@@ -24,6 +24,7 @@ pub(super) struct Vetting<'a> {
     records: &'a Records,
     pool: &'a Pool,
     chain: &'a dyn ChainView,
+    is_member: bool,
     /// The timed ones that it has let in, by the coins that they spend.
     timed: BTreeMap<Submitter, Spendings>,
 }
@@ -40,7 +41,8 @@ struct Spending {
 
 impl<'a> Vetting<'a> {
     pub fn new(table: &'a Table, records: &'a Records, cx: &'a Context<'_>) -> Self {
-        Self { table, records, pool: cx.pool, chain: cx.chain, timed: BTreeMap::new() }
+        let is_member = cx.log.is_some();
+        Self { table, records, pool: cx.pool, chain: cx.chain, is_member, timed: BTreeMap::new() }
     }
 
     pub fn vet(&mut self, armed: &Armed) -> Result<(), Box<Reply>> {
@@ -63,7 +65,8 @@ impl<'a> Vetting<'a> {
             |other: &Claim| other.key(armed.owner) == key && other.sequence < claim.sequence;
         for old in rows.iter().filter_map(|(_, row)| row.item.armed()) {
             let is_due = |arming: Arming| {
-                arming.missing_parents(self.pool, self.chain).is_empty() && !self.is_locked(&arming)
+                arming.missing_parents(self.pool, self.chain).is_empty()
+                    && self.may_be_unlocked(&arming)
             };
             if old.memo.claim.as_ref().is_some_and(is_lower)
                 && old.id() != id
@@ -72,14 +75,30 @@ impl<'a> Vetting<'a> {
                 return Ok(Some(BadClaim::Fired(name_of(old))));
             }
         }
-        for (slot, _) in self.records.catalog.find(Subject::Tx(key)).filter(|(_, it)| it.is_open())
-        {
+        let catalog = &self.records.catalog;
+        for (slot, entry) in catalog.find(Subject::Tx(key)) {
             let fired = self.records.get(slot)?;
-            if fired.memo.as_ref().and_then(|memo| memo.claim.as_ref()).is_some_and(is_lower) {
-                return Ok(fired.txids(0).last().map(BadClaim::Fired));
+            // A bump has no slot, and goes on offering the state of the record that it has ended.
+            let is_offered = |txid: &Txid| {
+                let mut holders = catalog.find(Subject::Tx(*txid));
+                holders.any(|(_, it)| it.is_wanted() && it.submitter == entry.submitter)
+            };
+            if fired.memo.as_ref().and_then(|memo| memo.claim.as_ref()).is_some_and(is_lower)
+                && let Some(txid) = fired.txids(0).filter(is_offered).last()
+            {
+                return Ok(Some(BadClaim::Fired(txid)));
             }
         }
         Ok(None)
+    }
+
+    /// Whether its locks have ended, here or at an earlier leader that had one more block.
+    fn may_be_unlocked(&self, arming: &Arming) -> bool {
+        match arming.lock(&*Reached::of(self.chain)) {
+            Some(Lock::Height(height)) => self.is_member && height <= self.chain.tip().height + 1,
+            Some(Lock::MedianTime(_)) => false,
+            None => true,
+        }
     }
 
     /// Only a record that waits for nothing but its locks is *timed*.

@@ -107,6 +107,26 @@ fn a_lower_sequence_is_refused_after_a_restart_an_abandonment_and_a_restore() {
 }
 
 #[test]
+fn the_next_state_is_refused_while_a_bump_offers_the_old_one_and_once_that_has_confirmed() {
+    let group = Group::start();
+    let parent = commitment(0);
+    let child = bump(&parent, 1, 5_000).lock_time(LOCK_HEIGHT).build();
+    let first = json!({"package": hexes([&parent, &child]), "slot": "close", "sequence": 1});
+    group.insist("armpackage", first).unwrap();
+    group.builder().mine(LOCK_HEIGHT);
+    until("its row to end", || {
+        group.members().iter().all(|it| it.metric("ferro_armed_records") == 0.0)
+    });
+    let dearer = bump(&parent, 1, 15_000).build();
+    group.save([&parent, &dearer]);
+    assert!(group.insist("armpackage", arming(2)).unwrap_err().message.contains("do not revoke"));
+    group.builder().mine_only([&parent, &dearer]);
+    until("it to confirm", || group.by_rank()[0].status(&dearer)["state"] == "confirmed");
+    let verdict = group.insist("armpackage", arming(2)).unwrap();
+    assert_eq!(verdict["package_msg"], "bad-txns-inputs-missingorspent");
+}
+
+#[test]
 fn two_timed_spends_of_one_coin_need_a_slot_and_two_sequences() {
     let network = Network::solo();
     let (node, bare) = (&network[0], |sequence| json!([hexes([&state(sequence)]), funding()]));

@@ -113,3 +113,12 @@ fn a_full_quota_takes_the_next_state_and_an_older_member_none() {
     rig.log().has_old_member = true;
     assert!(matches!(rig.claim(1), Reply::StorageFailed(_)));
 }
+
+#[test]
+fn a_leader_refuses_the_next_state_a_block_before_the_old_one_is_due() {
+    for mut rig in lone_and_leader() {
+        rig.claim(1);
+        rig.mine(&[]);
+        assert_eq!(matches!(rig.claim(2), Reply::Misarmed(BadClaim::Fired(_))), rig.log.is_some());
+    }
+}
