@@ -23,6 +23,17 @@ A provider had one wallet password. Any customer who held it could disarm any ch
 - **A refused file's reason goes only to the log**, since it may quote a password.
 - **An account's stream of events ends with its password.**
 
+## Figures
+
+These are from development builds, on two cores of a crowded machine.
+
+- With 10,000 accounts that each saved one payment, a lone node took 198 µs of CPU for a save, against 194 µs under one password. Those are the medians of four rounds each. Both made 2,460 saves a second, which was the client's limit.
+- While one account had filled its quotas and flooded a gateway, another's justice reached the builder 75 to 230 ms after the cheat's block was asked for.
+
+## A wrong guess
+
+Making another account's ladder a fellow was not enough. A first call outbids any fellow that it double-spends, since it is taken for a bump. Now only the account's own ladders count for that.
+
 ## What is left
 
 - The operator cannot end a named account's record, but by that account's password.

@@ -18,6 +18,7 @@ Two states of one channel were armed as timed closes, and the older confirmed. T
 ## Smaller decisions
 
 - **A higher sequence is refused once the old state is due.** A wallet revokes on the acknowledgement, and by then a node that has since been deposed may have published.
+- **It is also refused while a bump offers the old state.** The first version [missed that](bugs/bump-of-a-fired-state-frees-its-slot.md). A bump still takes over no label and no deadline.
 - **The highest sequence is kept as a tombstone.** So it outlasts an abandonment, travels in backups, and falls under the cap on tombstones.
 - **A full quota lets a state replace one that is no smaller.** Otherwise the channel would stop.
 - **Two timed spends of a coin are refused without slots**, so that nobody meets this by accident. Two slots may share a fee coin.
@@ -25,4 +26,4 @@ Two states of one channel were armed as timed closes, and the older confirmed. T
 
 ## What is left
 
-[A leader that lacks two blocks](bugs/trailing-leader-takes-the-state-after-a-public-one.md) can take the state after a public one. A node that is restored from an old backup cannot know of a later state. The manual says to arm the latest first. The lab's check of promises arms no slots.
+[A leader that lacks several blocks](bugs/trailing-leader-takes-the-state-after-a-public-one.md) can take the state after a public one. A node that is restored from an old backup cannot know of a later state. The manual says to arm the latest first. The lab's check of promises arms no slots.
