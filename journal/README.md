@@ -102,6 +102,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [The wire's version](wire-version.md) | It rose once more. From here on a greeting names features, and heartbeats can gain signed fields. |
 | [The feed](feed.md) | A relay follows one peer's batches, and its other peers audit that. |
 | [Sketches](sketches.md) | Pool sync sends digests of what a node holds, so that only the difference is offered. |
+| [Overdue offers](overdue-offers.md) | Fed relays offer each other only what may not reach a builder, within one budget, and a starved one does less. |
 | [Sparing sync](sparing-sync.md) | A relay that has a feed, or no time, spends little on pool sync, and nobody sketches for a peer at another height. |
 | [Which relay](relay-design.md) | Announce to every link every 100 ms and push only a wallet's own packages, after building the alternatives. *[Slow gossip](slow-gossip.md) replaced that pace, and [carriers](carriers.md) the pushing.* |
 | [Gossip](gossip.md) | Offer the child under a six-byte name, let the sender attach its parents, and repair by sweeps. *[Sketches](sketches.md) replaced the sweeps.* |

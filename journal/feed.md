@@ -2,7 +2,7 @@
 
 **Problem.** 12,000 nodes on 2,048 cores means 52 relays on each host of eight, and 20 fitted. Two rounds of local tuning had gained nothing. A profile of relays without wallets showed why: of 18.5 µs for each transaction, 5.9 went to keeping track of who has what. Each was offered 7.5 times, and entered six tables or queues besides the pool's.
 
-**Design.** A relay follows one peer, which sends it what its own pool took, in batches. Its other peers only audit that, late and in bulk. Offers stay for whatever no feed brings, and a relay returns to them whenever it has a doubt. Every relay still makes every check.
+**Design.** A relay follows one peer, which sends it what its own pool took, in batches. Its other peers only audit that, late and in bulk. Offers stay for whatever no feed brings, and a relay returns to them whenever it has a doubt. Every relay still makes every check. [A later page](overdue-offers.md) changes which offers remain, and what an overloaded relay does.
 
 ## Starved relays
 
@@ -80,8 +80,6 @@ Three holes showed on the way, and each has a test. A builder's names left out w
 
 - Free identities can take a relay's six slots, if they come first. Those who would have followed it look elsewhere, or take offers.
 - No relay moves to a nearer upstream. The trees were shallow without that, and a liar would draw relays that had a good one.
-- Rescues still spread by offers too, up to 64 a second on each link, since a source cannot know that its courier will work.
-- A relay that is overloaded for good trails by up to 20 s before it takes offers.
 
 ## Earlier trials
 

@@ -1,7 +1,7 @@
 //! What travels outside the feed. Only what is *overdue* should: it may never reach a builder unless it is offered.
 //!
 //! Offers outrun batches, so one that a relay fetches and passes on at once reaches every relay, and each then gets the
-//! package twice. Three rules keep that rare, and bound it whatever the neighbours do:
+//! package twice. Three rules keep that rare, and bound it whatever the neighbours do (`journal/overdue-offers.md`):
 //!
 //! - Whoever has sent a package on its way to the builders *holds* it: it is left to the feeds unless that way fails.
 //! - An offer to a neighbour without a feed says if it is left to the feeds, and that neighbour then leaves it so too.
