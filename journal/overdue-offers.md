@@ -77,7 +77,7 @@ With the first three rows, a rehearsal's calm relays read 40 of gossip's message
 | Late peers are always a siege | | 4.2 |
 | **As built** | **4.9** | **5.6** |
 
-The second row passed the tests, which have 24 nodes, and was in use for an hour. A relay without wallets never lacks receipts. We had suspected the budget and the announcements, which hardly matter. The fourth row was not kept: it had an eighth of the starved run's relays besieged.
+The second row passed the tests, which had 24 nodes, and was in use for an hour. A relay without wallets never lacks receipts. We had suspected the budget and the announcements, which hardly matter. The fourth row was not kept: it had an eighth of the starved run's relays besieged.
 
 - We took the storm's stale feeds for overload. They were the clocks.
 - We took the builders' sieges for late relays. Probably bumps cause them: delivery brings a builder nearly all, so most answers to its requests are useless. Only lateness counts against a fellow.

@@ -106,6 +106,12 @@ fn a_fed_relay_gets_each_transaction_once_and_few_offers_beside_wallets_and_an_e
     assert!(figures["bodies_per_tx"] < 1.15 && figures["offers_per_tx"] < 1.0, "{figures:?}");
 }
 
+/// In a smaller network every relay has wallets, and learns of the siege from their missing receipts.
+#[test]
+fn relays_without_wallets_notice_a_siege_in_time() {
+    assert_passes("one-honest-peer --nodes 120 --tx-per-s 20 --seconds 6 --seed 3");
+}
+
 /// Gossip let such spies name 88% of the sources.
 #[test]
 fn carriers_hide_a_payments_source_from_most_spies() {
