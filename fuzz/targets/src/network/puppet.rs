@@ -103,7 +103,7 @@ impl World {
             Message::Courier(CourierMessage::Offer(id, _)) => {
                 CourierMessage::Receipt(id, self.receipt(choices)).into()
             }
-            Message::Courier(CourierMessage::Batch(offers)) => {
+            Message::Courier(CourierMessage::Batch(offers) | CourierMessage::Herd(offers)) => {
                 CourierMessage::Held(offers.iter().map(|(id, _)| *id).collect()).into()
             }
             Message::Gossip(said) => self.answer_gossip(said, choices)?.into(),
@@ -250,11 +250,11 @@ impl World {
             19 => {
                 GossipMessage::Announce { again: true, is_fed: false, offers: self.offers(choices) }
             }
-            _ => GossipMessage::Announce {
-                again: choices.flag(),
-                is_fed: false,
-                offers: self.offers(choices),
-            },
+            _ => {
+                let marks = choices.byte();
+                let (again, is_fed) = (marks & 1 == 1, marks % 8 == 2);
+                GossipMessage::Announce { again, is_fed, offers: self.offers(choices) }
+            }
         }
     }
 
@@ -301,7 +301,12 @@ impl World {
                     let txs = self.wallet.package(choices).into_iter().take(MAX_BATCH_TXS / 2);
                     (id, txs.collect())
                 };
-                CourierMessage::Batch(vec![offer(), offer()])
+                let offers = vec![offer(), offer()];
+                if kind < 192 {
+                    CourierMessage::Batch(offers)
+                } else {
+                    CourierMessage::Herd(offers)
+                }
             }
             _ => CourierMessage::Offer(id, self.wallet.package(choices).into()),
         }

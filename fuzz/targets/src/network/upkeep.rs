@@ -11,7 +11,7 @@ use ferro_wire::carry::{
     Body, CarryMessage, Finding, Key, MAX_HOPS, Request, Statement, digest_of,
 };
 use ferro_wire::courier::{
-    BuildersTip, Checked, CourierMessage, ParcelId, Priority, Question, Report,
+    BuildersTip, Checked, CourierMessage, Offers, ParcelId, Priority, Question, Report,
 };
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::heartbeat::{BuilderStatus, Heartbeat, HeartbeatMessage, Nonce, Proof};
@@ -41,7 +41,7 @@ impl World {
     pub(super) fn answer_upkeep(&self, said: &Message, choices: &mut Choices) -> Option<Message> {
         Some(match said {
             Message::Courier(CourierMessage::Check(_)) => checked(choices).into(),
-            Message::Courier(CourierMessage::Batch(offers)) => {
+            Message::Courier(CourierMessage::Batch(offers) | CourierMessage::Herd(offers)) => {
                 let held = choices.list(12, |choices| offers[choices.below(offers.len())].0);
                 CourierMessage::Held(held).into()
             }
@@ -134,21 +134,24 @@ impl World {
     fn senders_message(&mut self, choices: &mut Choices) -> Message {
         match choices.below(7) {
             0..=2 => self.request(choices).into(),
-            6 => {
-                let offer =
-                    |choices: &mut Choices| (parcel(choices), self.wallet.package(choices).into());
-                CourierMessage::Batch(choices.list(8, offer)).into()
-            }
+            6 => CourierMessage::Batch(self.batch(choices)).into(),
             _ => CourierMessage::Check(self.questions(choices)).into(),
         }
     }
 
     fn builders_message(&mut self, choices: &mut Choices) -> Message {
-        if choices.below(6) == 0 {
-            return checked(choices).into();
+        match choices.below(12) {
+            0 | 6 => checked(choices).into(),
+            11 => CarryMessage::Herd(self.batch(choices)).into(),
+            _ => {
+                let request = self.request(choices);
+                self.statement_for(&request, choices).into()
+            }
         }
-        let request = self.request(choices);
-        self.statement_for(&request, choices).into()
+    }
+
+    fn batch(&mut self, choices: &mut Choices) -> Offers {
+        choices.list(8, |choices| (parcel(choices), self.wallet.package(choices).into()))
     }
 
     fn questions(&self, choices: &mut Choices) -> Vec<Question> {
