@@ -205,3 +205,38 @@ The hostile benchmark has five more attacks, and it and the herd spend confirmed
 ### Changed since, and not reviewed
 
 `a_leader_below_the_tip_that_was_shown_refuses_nothing_for_good` failed 4 of 24 runs on busy cores, because its first call succeeded. That call can come before there is a leader, and in each failure that we read the package was saved at the member with the block and at another. The specification allows that, so the test was wrong. Its calls during the election now use a second package, and may succeed. Once there is a leader it demands an unclear error of both methods. It then passed 72 of 72.
+
+## The review from 1ee094e6 on
+
+A separate model review read the changes to existing tests, judges and benchmarks. No test was deleted or newly ignored.
+
+### Tightened
+
+| Check | What could pass | Now |
+|---|---|---|
+| The check of promises, `leave_out_waiting` | A rival that pays for no replacement of a waiting transaction, once one builder had refused that. The specification says most. | It needs as many refusals as make a majority of the builders in reach. The doctored history has one of two. The record does not name the builder, so one that changes its refusal counts twice. |
+| The fuzzer's puppet | Any fault behind the two Herd messages, or an offer that is left to feeds. It said none of them. `odd_messages` finds new kinds by itself, but is no builder. | It says all three. A few inputs of the corpus thereby mean something else. The corpus was replayed, and no new search was made. |
+
+### Looser, by a changed rule
+
+| Check | The change | Why it stands |
+|---|---|---|
+| `questions_wait_while_a_herd_grows…` | It allowed 100 questions in 2.5 s, and now four more for each close. | [Two builders are asked at 0.8 s and two at 1.6 s](herds-passed-on.md). The bound follows that by the tenth of a second, and the herd has no more time to arrive. |
+| `a_node_that_is_short_of_time…` | It no longer demands that an overflowing relay leave its feed. | The relay now sheds its oldest. The test demands that, no parting, no offer, and the same recovery. |
+| The restores' model | A superseded package that was submitted keeps its first call when it is armed and fires. | The specification calls that a repeat. The model still allows one outcome. |
+| The test of genesis coins | Coin 127,999 may be missing. | Only if the faucet drew it, and then it must be. |
+
+### Easier, so that figures do not compare
+
+- **The director's polls** run beside each builder. Times no longer include a poll's way through a narrow link, and rest on two hosts' clocks, whose error the report bounds.
+- **The fill** has 45 s in the large run, where it had 35, and its second share may use what the first left. Pools must be as full. The storm has 40 s to settle, where it had 45.
+- **`large-run`** no longer refuses a network under 12,000 nodes without stand-ins. No goal is missed for that, so `PASSED` holds only for the size in the report's first line.
+- **`benches/blocks.rs`** decodes whole messages and announces each group to the pool, as a fed relay does.
+
+### As strict, or stricter
+
+Two tests of delivery drop the builders' Herds, so that they still try gossip and the source. The simulator's swallowers and the lab's traitor swallow Herds too. The director's provisional report makes no blocks, and counts open deadlines as missed. The test of two payers no longer expects to fail. The pool's model also announces each package, and its dry run still checks alone. An account may name the role `wallet`, and stays that account. The open case of a slot's lagging leader now needs five blocks, since one is cured and has a test.
+
+### Not covered
+
+No attacker in the lab marks its offers as left to feeds, or sends junk as a Herd. `level-sides` holds payments to no time in the simulator, as `partition` does, though its test does.
