@@ -102,6 +102,22 @@ These machines also give free memory back to their hypervisor. Touching 4 GiB to
 The full run's rule is then the largest network that a rehearsal allows. The same rehearsal is played at 32 relays to a host, which makes 7,404 nodes on 2,048 cores.
 By the profiles a relay wants about 0.13 core in the storm, so those hosts should be a fifth idle. The builders no longer echo the pins, and shed their relays' service when they are short of time.
 
+**32 fit, and the run [missed 8 of 31 lines](../results/scale/rehearsals/284/goals.txt).** That was 284 nodes at 5dfc6d40, with a stale profile. The hosts were 61% idle when calm and 20% in the storm, where a relay used 0.13 to 0.17 core.
+These machines were also better: the relays' had 2 to 6% stolen, against 8 to 9%. So the gain is not all the code's or the density's.
+
+Every goal of the calm was met. None of the director's 15,055 rescues was late, the six blocks were switched in 0.35 s, and a full block reached the median node within 2.8 s in the storm.
+
+| What failed | Why |
+|---|---|
+| 5,710 of the herd were late | The operators' saving. The median close was acknowledged after 8.4 s, and at 95% of the builders 0.3 s later. No builder lacked one at the last check |
+| Ten payments were late, and the worst p99s were 1.8, 1.9 and 8.0 s | The six narrowed builders. To the other 34 the p99s were then 0.19, 0.22 and 0.57 s. The narrowed ones' window was split over all their links, which 608e9774 mends |
+| One package was late after the cut, at 11.5 s | Not traced |
+| `bumps-split` counts as not run | Its process printed no report in time, on a host that was full. Not traced |
+
+Neither of the first two depends on the size of the network, and no lower density mends the second. So we take 32 as allowed, although no rehearsal has passed whole.
+
+**The question for the large run:** what fails only among thousands? No rehearsal has 5,900 couriers at each builder, a feed that is many hops deep, or more than 55 hosts. It is [reported apart](run-of-7404.md).
+
 ## Three failures, traced
 
 This is the run of 312. **Shown** means that the hosts' records, the profiles or the metrics of six relays show it. **Read** means that it is only read from the code of 65ca5c73. No cure has been tried.
