@@ -60,6 +60,10 @@ Real relays ran side by side, once, in `dense-relays --mixed --rate 1500 --exits
 | Before; as built | Offers | Bodies | Segments a second | Core |
 |---|--:|--:|--:|--:|
 | Nine relays, calm | 1.23; 0.07 | 1.37; 1.01 | 149; 82 | 0.064; 0.047 |
+| Seven, with `--storm`, at 1,860 and 1,100 tx/s | 2.47; 2.52 | 1.65; 1.49 | 198; 183 | 0.103; 0.084 |
+| The same as built, alone, at 2,400 tx/s | 0.03 | 1.00 | 125 | 0.081 |
+
+**The storm side by side shows no gain.** Both networks' builders, wallets and attackers shared three cores, and neither got its traffic. Alone they had four. An earlier storm on those three cores left every relay's feed stale, at 4.4 offers. So starved roots probably still send relays that have time back to offers, but we kept no metrics of this run.
 
 Among 12,000 simulated nodes at 5 tx/s, just before the rules for builders and slices, every relay had a feed, 4.8 hops deep on average and 11 at most. The lag's p50, p99 and most were 0.42, 0.88 and 1.2 s, with 0.014 offers and 1.003 bodies.
 
@@ -88,5 +92,6 @@ The second row passed the tests, which had 24 nodes, and was in use for an hour.
 
 - An attacker who pays for 48 packages a second keeps the shared budget spent everywhere. An honest link keeps its part, and beyond that a hop takes 1.5 s.
 - A starved relay that is fed by a hostile upstream may trail by over 20 s.
+- A relay with time takes offers after 2 s without a stamp, even if its root is only starved.
 - Every relay still looks up each transaction once for each neighbour, in the audits.
 - `one-honest-peer --nodes 24 --seconds 14 --tx-per-s 40 --seed 5` is 31 s late, alike before and after. That is when an unanswering link is given up, so a builder probably loses its honest link. We did not trace it.
