@@ -40,3 +40,14 @@ for three rounds against 4,450), and bought nothing.
 
 **Not done.** Four scenarios have no off switch. Giving them one means building a txid-keyed refusal
 cache, a shared orphan pool, a shared offer queue or replacement by feerate, only to leave it unused.
+
+## Attacks on relay
+
+| Scenario | The attacker | The defence |
+|---|---|---|
+| `free-relay` | Bumps a transaction with a large witness by one sat at a time | A replacement pays for every byte. |
+| `replace-by-feerate` | Alternates a large slow transaction with a small fast one | A replacement must raise the total fee. |
+| `reject-cache` | Shows every node spoiled or partial copies of the rescue | Refusals are remembered by witness, and never against a parent. |
+| `withholding` | Offers the rescue first, and never sends it | A late request moves on to another peer. |
+| `orphan-jamming` | Sends each node 40,000 transactions without parents | Parents travel with their child, and each peer has its own quota. |
+| `queue-overflow` | Offers each node 400,000 transactions that do not exist | Each peer's offers queue apart. |

@@ -24,7 +24,17 @@ Every node kept its budgets. Each sends a payment every few seconds, so no budge
 
 ## The rules
 
-The times are in [the specification](../docs/spec.md#reaching-the-builders), and the code is in [one file](../crates/delivery/src/sender/retries.rs).
+The code is in [one file](../crates/delivery/src/sender/retries.rs), and the manual has [the main times](../docs/operating.md#timers). This is the whole schedule.
+
+| After | Most builders are silent | A few are |
+|---|---|---|
+| 0.8 s for a rescue, and every 1.5 s | All carriers | One carrier, for a rescue |
+| The second try | A payment with no answer also goes by courier to three | |
+| 4.5 s | One carrier also gives each silent builder a copy | The same |
+| 6 s | A payment goes by courier to the silent builders | The same, and all carriers |
+| 9 s | The waits double, up to 30 s | They are only asked, with the renewals |
+
+A builder is **busy** while its heartbeats are 0.5 s late, or report a full network within 12 s. It then gets each rescue at once and after 6 s, fetches payments by gossip, and may give no receipts or feed. Once 1.5 s late, its retries and questions are dropped too. If over a third are busy the times hold, but nothing fans out, and a try uses one carrier if that has brought an answer. Each package of a burst enters by two builders, which pass it on. All are asked within 8 s. Packages over 4 KiB take turns.
 
 1. **A retry enters by one builder**, which passes it on if its pool takes it. All copies of one try enter by the same builder, and the next try by another.
 2. **Lateness is read from heartbeats**, by their stamps, so a node that has sent nothing knows it too. A builder is *busy* at 0.5 s, and *swamped* at 1.5 s. It stays *strained* for 12 s more, since its fellows learn of its recovery at other times than a source does.
@@ -35,7 +45,7 @@ The times are in [the specification](../docs/spec.md#reaching-the-builders), and
 7. **Each heartbeat on a courier's link vouches for its receipts**, in the same packet.
 8. **Heartbeats count their listeners.** In a large network payments are renewed up to every 25 s, and nodes without links ask for heartbeats every 6 s. Rule 4 cannot do without this: 12,000 nodes would want 3,600 renewals a second, and builders pass on 2,000.
 9. **Among eight builders or fewer, a retry still goes to each**, until they are strained.
-10. **A herd is offered to four builders.** The others are asked once gossip has had 1.5 s, and are sent what they lack.
+10. **A herd is offered to four builders.** The others are asked once gossip has had 1.5 s, and are sent what they lack. *Builders now [pass a herd on](herds-passed-on.md).*
 11. **A builder that hears most others late beats half as often**, and no link for rescues is dialled to a busy one.
 
 ## Results

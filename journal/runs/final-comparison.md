@@ -54,3 +54,45 @@ dc12cad ran those three seeds, and Kaspa's pool ran beside c6894f14's, earlier a
 | | 24103 | 639adf65 | 0 of 528 | 1.12; 2.15 | passed |
 
 There was no time for `hostile`'s seeds 24104, which was stopped, and 24105. One `hostile` took 2 to 4 core-hours and up to 25 GiB, and one `one-honest-relay` about one core-hour and 10 GiB.
+
+## Later tables
+
+These compare f7429a71's development with earlier releases. Bold marks a missed goal.
+
+**This table is not a fair comparison.** Its last column is one run of `results/comparison/run others` at 977ec14a, before this release's last changes and with an outdated profile. Up to three benchmarks shared a noisy machine.
+070efa2's figures are from earlier runs on other machines, some with other settings.
+
+| | Goal | Limit | 070efa2 | 977ec14a |
+|---|--:|--:|--:|--:|
+| A relay's CPU with `--ecdsa`, on nine nodes, µs a transaction | 75 | 57 | 106 | **151** |
+| `--herd 15000` on ten nodes: the closes' p99; their acknowledgement's, s | 2 | 1 | 2.2; 1.0 | 1.79; 1.60 |
+| `ferro throughput --ecdsa` on one core, tx/s | 15,000 | 17,000 | 13,800 | **11,400** |
+| On eight cores | 100,000 | 136,000 | 49,000 | **61,600** |
+| Connecting a full block that is already pooled, ms | 100 | 65 | 230 to 280 | **123 to 159** |
+| `lab/tools/block-cost`: a relay's CPU for a full block, s | 0.15 | 0.065 | 0.4 | **0.43 to 0.89** |
+| `lab/tools/density`, 28 relays on two cores: a full block reaches the median one, s | 5 | | 20 | 4.5 to **5.5** |
+
+`ferro bench --seed 7201` ran on 24 cores, and `ferro bench-saved --group --seed 7201` beside it on the other eight.
+
+| Runs 1, 2, 3 | Goal | 5c6418f6 | This release, at bcd92f3d |
+|---|--:|---|---|
+| A rescue's p99, s | 0.18 | **0.181**, 0.179, 0.179 | 0.179, **0.181**, 0.180 |
+| A payment's, by `sendrawtransaction` | 0.6 | 0.600, 0.581, 0.587 | **0.626, 0.724, 0.602** |
+| A relay's CPU, µs a transaction | 13 | **30, 28, 27** | **28, 30, 28** |
+| A builder's CPU | | 63, 62, 60 | 65, 70, 66 |
+| A group's saves, thousands a second | | 12.3, 14.4, 13.5 | 10.4, 9.3, 11.2 |
+| Refilling a member with 900,000, s | | 9.1, 6.5, 5.7 | 8.6, 11.3, 9.3 |
+| A save's p99 meanwhile, ms | | 106, 70, 33 | 109, 496, 100 |
+
+These were single runs on a busy machine.
+
+| | Goal | 070efa2 | This release |
+|---|--:|--:|--:|
+| `ferro bench --outages`: the p99 at a node that has just started; woken, s | 1 | 2.3; 2.3 | 0.58; 0.44 |
+| The p99 as a quarter of the nodes vanish | 0.5 | 0.15 | 0.15 |
+| `--hostile --own-cores`: the worst p99 by courier | 0.22 | | **0.41** |
+| `--herd 15000` with 40 builders on one machine: the p99 | | | 6.3 |
+| `lab/tools/many-couriers`: a builder's CPU with 9,600, ms a second | 130 | 215, under a lighter load | **301** |
+| What it sends, MB/s | 3 | 8.7 | 2.2 |
+| All are linked again after its restart, s | 15 | | 13.8 |
+| `lab/tools/catch-up`: an empty relay is ready behind 100 full blocks, s | | 56 to 65 | 9.2 to 9.5 |
