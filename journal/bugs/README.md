@@ -8,11 +8,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-733 of 757 are fixed, and 13 are physical limits.
+733 of 758 are fixed, and 13 are physical limits.
 
 ## Open
 
 - If a leader fails just as it fires a close from a slot, a successor that lacks two blocks, or one if the lock is by time, acknowledges a higher `sequence`, although the old state is public. Revoke no state within a few blocks of its locktime. ([Details](trailing-leader-takes-the-state-after-a-public-one.md))
+- If you submit a slot's commitment yourself before it fires, a higher `sequence` is still acknowledged. Revoke no state that you have submitted. ([Details](early-close-frees-its-slot.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
@@ -316,6 +317,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
+| [early-close-frees-its-slot](early-close-frees-its-slot.md) | 2 | wrong answer | **open** |
 | [electrum-denies-a-broadcast-in-doubt](electrum-denies-a-broadcast-in-doubt.md) | 2 | wrong answer | fixed |
 | [estimate-paid-by-weight-is-refused](estimate-paid-by-weight-is-refused.md) | 2 | wrong answer | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |

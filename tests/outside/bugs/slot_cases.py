@@ -41,6 +41,26 @@ def next_state_is_refused_after_a_bump_of_the_fired_one() -> None:
     promise(not is_success(next_state_after_a_bump(True)), "the next state was armed while the node offers the old one")
 
 
+def next_state_after_a_close_by_hand(is_early: bool) -> object:
+    commitment, child = close(1)
+    with Net() as (node,):
+        node.start().reaches(0).mine()
+        need(is_success(arm(node, 1)), "the first state was refused")
+        if not is_early:
+            node.mine(LOCK_HEIGHT - 1)
+            wait(lambda: node.holds(child), "the first state to fire")
+        node.accept(commitment, Tx([commitment.anchor, coin(1)], 15_000, version=3))
+        reply = arm(node, 2, 50)
+        need(state(node, commitment) == "pooled", "the first state is no longer offered")
+        return reply
+
+
+@case
+def next_state_is_refused_after_the_old_one_was_submitted_early() -> None:
+    need(isinstance(next_state_after_a_close_by_hand(False), RpcError), "the control was not refused")
+    promise(not is_success(next_state_after_a_close_by_hand(True)), "the next state was armed while the node offers the old one")
+
+
 def next_state_at_a_new_leader(others_trail: bool) -> object:
     commitment, _ = close(1)
     with Group(delay=0.15) as group:
