@@ -1,6 +1,7 @@
 # Rehearsals with every fault
 
-**No rehearsal has passed, so 12,000 nodes are not ready.** The calm fits at 52 relays to a host, and the storm fills even a host of 28. Nothing acknowledged was lost. [The table](#where-the-time-goes) says where the time goes, and [the last section](#before-12000-can-pass) what must change.
+**No rehearsal has passed, so 12,000 nodes are not ready.** The calm fits at 52 relays to a host, and the storm at 32. Nothing acknowledged was lost. [The run of 7,404 nodes](run-of-7404.md) followed these, and has the latest table of where the time goes.
+The last three sections here are of the rehearsal of 312.
 
 These follow [the run of 4,624](large-run.md), which had no power cut and could not say why its builders fell behind. [`large-run`](../lab/load/README.md#under-attack) now makes the plan with its schedule of faults, and `large-report` judges every goal.
 
