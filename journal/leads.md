@@ -40,21 +40,22 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - `delivery_cases.py` fails seeds 9101 (`ordinary`) and 9111 (`island`) as `no-climb`. Only a side member is refused there, which the specification now allows, so the judge is out of date.
 - Instrumented for a profile, `ferro bench-saved --group` ended with error -20 in three runs of three. A release build passed its one run.
 
-## Open after the rehearsal of 312 nodes
+## Open after the run of 7,404 nodes
 
-[Its page](rehearsals-with-faults.md) has the evidence, and the cures to try.
+[Its page](run-of-7404.md#the-failures-traced) has the evidence, and the cures to try.
 
-- [Builders now pass a herd on](herds-passed-on.md), but its operator on a full host is still too slow, and a starved builder's other rescues wait meanwhile.
-- Over a tenth of those closes were not acknowledged in 15 s, on full hosts.
-- The herd's last check wants all builders and not 95%, and no record says which builder lacked a close.
-- After a cut, [rescues are pushed](returning-builders.md), but ordinary payments are still late at a slow builder. The other 26 late ones were not traced singly.
-- Builders that had been cut off took 3 to 14 s to switch to the winning side.
-- Fed relays hear four to ten offers for each transaction, and in the calm get nearly each twice.
-- Pool sync took over a tenth of a host late in the storm. No metric says what began its passes.
-- No host of 28 to 52 relays stayed 15% idle in the storm, and 86 relays answered that they were catching up.
-- A builder with nearly half of its cores stolen took blocks up to 86 s late.
-- The calm's p99 by courier was 0.37 s, against a goal of 0.25.
-- Ten payments were late behind the narrowed builders, and the storm's p99 was 5 to 9 s.
-- 544 of the director's rescues were late, probably because it polls through the narrowed links. One cycled rescue, due at 100 s, is not explained by that.
-- The builders' pools were only 84% full at the start.
-- 45 relays ended a block behind on a host that waited for its disk, and 32 transactions could not be asked about.
+- Eight acknowledged rescues did not reach 38 builders in 15 s while six were narrowed, and two more may not have. 19 payments were late then too.
+- 13 of the director's rescues missed their deadlines, probably unacknowledged at two starved relays. The log says neither a miss's node nor whether it was acknowledged.
+- The largest operator's node stayed on one block for 112 s, while its neighbours on that starved host advanced.
+- The judge counts -28 as wrong from a node that has been a block behind for 30 to 60 s, though the specification requires it.
+- A herd's operator on a shared host saves too slowly. [A starved builder's other rescues](herds-passed-on.md) wait 1.7 to 3.6 s during a herd, where they waited 0.2.
+- The herd's last check wants all builders, and not 95%.
+- 52 payments were late after the cut. Its builders took 4 to 9 s to switch, and [relinking](crowded-builder.md) takes 12 to 18.
+- `bumps-split` once printed no report, in the rehearsal of 284.
+
+## Open since offers wait for the feed
+
+- `ferro sim one-honest-peer --nodes 24 --seconds 14 --tx-per-s 40 --seed 5` is 31 s late, and was at 1ee094e6. At 120 nodes its p99 [rose](overdue-offers.md) from 2.8 to 3.9 s to 4.2 to 6.1.
+- `ferro sim --starve 400` fails its gates, before and after.
+- By reading `gossip/fetching.rs`, a new link whose copies always come just after another's push keeps pushes invited, so a third of all comes twice.
+- `abandoning_just_after_a_conflict_ends_the_remainder_in_a_group` was once unproven ("an abandonment failed"), at a load of 200 on 32 cores. Eight more runs showed no error.
