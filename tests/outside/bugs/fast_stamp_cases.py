@@ -62,5 +62,24 @@ def arming_at_a_new_group_outlasts_the_restore_of_a_backup_from_the_future() -> 
         promise((got := state(gateway, justice)) == "armed", f"the acknowledged justice is {got}")
 
 
+def justice_of_a_store_that_was_never_restored(once_ahead_s: int) -> str | int | None:
+    with Net(relays=2) as (builder, relay, stand_in):
+        pair(builder, relay)
+        (_, justice), file = channel(1), builder.dir / "backup"
+        restart([relay], once_ahead_s).accept(Tx([coin(9)], 2_000))
+        restart([relay], 0).abandonarmed(point(1))
+        relay.stop()
+        arm(stand_in.start(addnode=[builder]).reaches(1), justice, 1)
+        done(packages(stand_in, "backup", file))
+        done(packages(relay.again().reaches(1), "restore", file, "--merge"))
+        return state(relay, justice)
+
+
+@case
+def new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast() -> None:
+    need((got := justice_of_a_store_that_was_never_restored(0)) == "armed", f"control: {got}")
+    promise((got := justice_of_a_store_that_was_never_restored(3_600)) == "armed", f"the justice that the stand-in acknowledged is {got}")
+
+
 if __name__ == "__main__":
     run_cases()

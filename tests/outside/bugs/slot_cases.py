@@ -61,14 +61,16 @@ def next_state_is_refused_after_the_old_one_was_submitted_early() -> None:
     promise(not is_success(next_state_after_a_close_by_hand(True)), "the next state was armed while the node offers the old one")
 
 
-def next_state_at_a_new_leader(others_trail: bool) -> object:
-    commitment, _ = close(1)
+def next_state_at_a_new_leader(others_trail: bool, lock_height: int = LOCK_HEIGHT, shared_blocks: int = 0) -> object:
+    commitment, _ = close(1, lock_height)
     with Group(delay=0.15) as group:
         leader, *others = group.settled()
-        need(is_success(arm(group.gateway, 1)), "the first state was refused")
+        need(is_success(arm(group.gateway, 1, lock_height)), "the first state was refused")
+        for _ in range(shared_blocks):
+            group.block()
         for member in others:
             group.cut(member, [group.builder], others_trail)
-        group.builder.mine(LOCK_HEIGHT - 1)
+        group.builder.mine(lock_height - 1 - shared_blocks)
         need(happens(lambda: group.builder.holds(commitment), 20, 0.001), "the first state did not fire")
         group.cut(leader, others)
         leader.kill()
@@ -86,6 +88,12 @@ def next_state_at_a_new_leader(others_trail: bool) -> object:
 def next_state_is_refused_by_a_leader_that_lacks_several_blocks() -> None:
     need(isinstance(next_state_at_a_new_leader(False), RpcError), "the control was not refused")
     promise(not is_success(next_state_at_a_new_leader(True)), "the next state was armed while the builder holds the old one")
+
+
+@case
+def next_state_is_refused_by_a_leader_that_lacks_the_block_that_fired_the_old_one() -> None:
+    need(isinstance(next_state_at_a_new_leader(False, 3, 1), RpcError), "the control was not refused")
+    promise(not is_success(next_state_at_a_new_leader(True, 3, 1)), "the next state was armed while the builder holds the old one")
 
 
 if __name__ == "__main__":

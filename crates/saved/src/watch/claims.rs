@@ -3,20 +3,46 @@
 //! An arming may [claim](crate::Claim) a wallet's *slot*. The entry that adds it ends the lower sequences there, and
 //! leaves a tombstone that no lower one gets past. A wallet revokes its old state on that acknowledgement. So the arming
 //! is refused once the old state's time has come, and an old state fires only with [clearance](super::clearance).
+//! Members' tips differ, so a group logs a state's [`Release`] before it shows that state.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ferro_chain::hashing::sha256;
 use ferro_chain::{ChainView, OutPoint, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
+use ferro_wire::Reader;
 
-use super::armed::{Armed, Arming, Lock};
-use super::row::{Key, Row};
+use super::armed::{Armed, Arming};
+use super::row::{Item, Key, Removal, Row};
 use super::table::{Table, read};
 use crate::context::Context;
+use crate::disk::Store;
 use crate::reached::Reached;
 use crate::records::Records;
 use crate::{BadClaim, Claim, Reply, StorageError, Submitter};
+
+/// Says that a leader has found an armed record due, and so may have shown it.
+///
+/// It is stored as the mark of a slot that no wallet can name, so it ends no row, and travels as any tombstone does.
+#[derive(Clone, Copy)]
+pub(super) struct Release(Removal, Submitter);
+
+impl Release {
+    pub fn of(armed: &Armed) -> Self {
+        let hash = sha256(&[b"release", armed.id().as_ref()]);
+        let key = Reader::new(&hash).txid().expect("a hash has 32 bytes");
+        Self(Removal::Claims(key, 0), armed.owner)
+    }
+
+    pub fn is_logged(self, table: &Table, store: &Store) -> Result<bool, StorageError> {
+        Ok(!table.tombstones_for((self.0, self.1), store)?.is_empty())
+    }
+
+    pub fn into_item(self) -> Item {
+        Item::Tombstone(self.0, self.1)
+    }
+}
 
 /// Judges the armings of one entry.
 pub(super) struct Vetting<'a> {
@@ -24,7 +50,6 @@ pub(super) struct Vetting<'a> {
     records: &'a Records,
     pool: &'a Pool,
     chain: &'a dyn ChainView,
-    is_member: bool,
     /// The timed ones that it has let in, by the coins that they spend.
     timed: BTreeMap<Submitter, Spendings>,
 }
@@ -41,8 +66,7 @@ struct Spending {
 
 impl<'a> Vetting<'a> {
     pub fn new(table: &'a Table, records: &'a Records, cx: &'a Context<'_>) -> Self {
-        let is_member = cx.log.is_some();
-        Self { table, records, pool: cx.pool, chain: cx.chain, is_member, timed: BTreeMap::new() }
+        Self { table, records, pool: cx.pool, chain: cx.chain, timed: BTreeMap::new() }
     }
 
     pub fn vet(&mut self, armed: &Armed) -> Result<(), Box<Reply>> {
@@ -65,12 +89,12 @@ impl<'a> Vetting<'a> {
             |other: &Claim| other.key(armed.owner) == key && other.sequence < claim.sequence;
         for old in rows.iter().filter_map(|(_, row)| row.item.armed()) {
             let is_due = |arming: Arming| {
-                arming.missing_parents(self.pool, self.chain).is_empty()
-                    && self.may_be_unlocked(&arming)
+                arming.missing_parents(self.pool, self.chain).is_empty() && !self.is_locked(&arming)
             };
             if old.memo.claim.as_ref().is_some_and(is_lower)
                 && old.id() != id
-                && old.open().is_ok_and(is_due)
+                && (old.open().is_ok_and(is_due)
+                    || Release::of(old).is_logged(self.table, &self.records.store)?)
             {
                 return Ok(Some(BadClaim::Fired(name_of(old))));
             }
@@ -90,15 +114,6 @@ impl<'a> Vetting<'a> {
             }
         }
         Ok(None)
-    }
-
-    /// Whether its locks have ended, here or at an earlier leader that had one more block.
-    fn may_be_unlocked(&self, arming: &Arming) -> bool {
-        match arming.lock(&*Reached::of(self.chain)) {
-            Some(Lock::Height(height)) => self.is_member && height <= self.chain.tip().height + 1,
-            Some(Lock::MedianTime(_)) => false,
-            None => true,
-        }
     }
 
     /// Only a record that waits for nothing but its locks is *timed*.

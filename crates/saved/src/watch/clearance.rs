@@ -2,13 +2,16 @@
 //!
 //! Any other row fires at each member, since a late justice loses more than a needless one. An old state loses the whole
 //! channel. So it fires only at a node that has lost no records, and in a group only at the leader, once a majority has
-//! said after the row came due that it still leads.
+//! said after the row came due that it still leads, and has logged its [`Release`] for the next leader to find.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_wire::Moment;
 
+use super::claims::Release;
+use super::request::{Source, Step, WatchChange};
+use super::row::Stamped;
 use super::slots::Slot;
 use super::table::Table;
 use crate::context::Context;
@@ -25,15 +28,25 @@ pub(super) struct Clearance {
     rounds: (u64, u64),
     /// The token and the round of each question that is open. A leader has only a few.
     asked: BTreeMap<u64, u64>,
+    /// What the log lacks for the held rows.
+    unlogged: BTreeMap<Slot, Release>,
     next_at: Moment,
 }
 
 impl Clearance {
-    /// Whether a row that is due may fire now. If not, it is woken again.
-    pub fn clears(&mut self, (slot, serial): (Slot, u64), is_sure: bool, cx: &Context<'_>) -> bool {
+    /// Whether a row that is due may fire now. If not, it is woken again. Its release is given if no log has that.
+    pub fn clears(
+        &mut self,
+        (slot, serial): (Slot, u64),
+        unlogged: Option<Release>,
+        is_sure: bool,
+        cx: &Context<'_>,
+    ) -> bool {
         let (begun, confirmed) = self.rounds;
         let held = self.held.remove(&slot).filter(|(own, _)| *own == serial);
-        let is_clear = is_sure && (cx.log.is_none() || held.is_some_and(|(_, it)| it <= confirmed));
+        let is_agreed = unlogged.is_none() && held.is_some_and(|(_, it)| it <= confirmed);
+        let is_clear = is_sure && (cx.log.is_none() || is_agreed);
+        self.unlogged.extend(unlogged.filter(|_| is_sure && !is_clear).map(|it| (slot, it)));
         self.held.extend((!is_clear).then_some((slot, (serial, begun + 1))));
         is_clear
     }
@@ -57,6 +70,19 @@ impl Clearance {
         }
     }
 
+    /// The change that logs the releases. If it fails, the next round asks for them again.
+    pub fn poll_releases(
+        &mut self,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Option<WatchChange> {
+        let stamp = || Some(reconciler.records.store.stamps.take(cx.clock));
+        let add = |release: Release| Step::Add(Stamped(release.into_item(), stamp()), None);
+        let releases = std::mem::take(&mut self.unlogged);
+        (!releases.is_empty())
+            .then(|| WatchChange::of(Source::Node, releases.into_values().map(add)))
+    }
+
     pub fn handle_confirmed(&mut self, token: u64, table: &mut Table) {
         if let Some((_, round)) = self.asked.extract_if(..=token, |_, _| true).last() {
             self.rounds.1 = round;
@@ -68,6 +94,7 @@ impl Clearance {
     /// The row is no longer due, after a reorganization.
     pub fn forget(&mut self, slot: Slot) {
         self.held.remove(&slot);
+        self.unlogged.remove(&slot);
     }
 
     pub fn poll_timeout(&self) -> Moment {

@@ -441,8 +441,12 @@ impl Watcher {
             self.waking.run_slice(parts, cx);
             let may_end =
                 || cx.log.as_ref().is_none_or(|log| log.may_judge()) && !changes.has_own_change();
-            if let Some(ended) = self.waking.poll_ended(may_end, parts, cx) {
-                self.changes.push(None, ended, None);
+            let releases = match changes.has_own_change() {
+                true => None,
+                false => self.waking.clearance.poll_releases(parts.reconciler, cx),
+            };
+            if let Some(change) = releases.or_else(|| self.waking.poll_ended(may_end, parts, cx)) {
+                self.changes.push(None, change, None);
             }
         }
         for slot in std::mem::take(&mut self.leaving) {

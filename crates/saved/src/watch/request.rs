@@ -35,7 +35,7 @@ pub(super) enum Source {
     Call,
     /// It is from a backup or a member's own disk. Stamps say what came after it.
     Copy,
-    /// The node ends rows that have done their job.
+    /// The node ends rows that have done their job, or logs the releases of those that are due.
     Node,
 }
 

@@ -17,6 +17,7 @@ use ferro_wire::Moment;
 use super::adoption::is_needless;
 use super::armed::Lock;
 use super::changes::Changes;
+use super::claims::Release;
 use super::clearance::{Clearance, is_sure};
 use super::codec::Codec;
 use super::contests::Contests;
@@ -255,9 +256,12 @@ impl Waking {
         parts: &Parts<'_>,
         cx: &Context<'_>,
     ) -> bool {
-        row.item.claim().is_none_or(|(key, _)| {
+        row.item.armed().zip(row.item.claim()).is_none_or(|(armed, (key, _))| {
+            let store = &parts.reconciler.records.store;
+            let unlogged =
+                Some(Release::of(armed)).filter(|it| it.is_logged(parts.table, store) != Ok(true));
             let is_sure = is_sure(parts.reconciler, cx) && !parts.changes.is_claiming(key);
-            self.clearance.clears((slot, row.serial), is_sure, cx)
+            self.clearance.clears((slot, row.serial), unlogged, is_sure, cx)
         })
     }
 

@@ -11,9 +11,13 @@ fn state(sequence: u64) -> Tx {
 
 impl Rig {
     fn begin_claim(&mut self, sequence: u64) {
+        self.begin_claim_of(&state(sequence), sequence);
+    }
+
+    fn begin_claim_of(&mut self, tx: &Tx, sequence: u64) {
         // The ledger's rules have no slots.
         self.audit = None;
-        let armed = package(&state(sequence)).vet(&self.pool, &self.chain).unwrap().unwrap();
+        let armed = package(tx).vet(&self.pool, &self.chain).unwrap().unwrap();
         let claim = Some(Claim { slot: "close".parse().unwrap(), sequence });
         let sequence =
             Sequence { memo: Memo { claim, ..Memo::default() }.shared(), ..Sequence::default() };
@@ -115,10 +119,63 @@ fn a_full_quota_takes_the_next_state_and_an_older_member_none() {
 }
 
 #[test]
-fn a_leader_refuses_the_next_state_a_block_before_the_old_one_is_due() {
+fn a_leader_shows_no_state_until_its_release_is_committed() {
+    let mut rig = Rig::leader();
+    rig.claim(1);
+    rig.commit();
+    rig.end_locks();
+    for _ in 0..5 {
+        let token = rig.log().tokens;
+        rig.with(|saved, _| saved.handle_confirmed(token));
+        rig.run_for(Duration::from_millis(150));
+    }
+    assert!(rig.shown_states().is_empty());
+    assert_eq!(rig.log().unapplied().len(), 1);
+    rig.finish();
+    assert_eq!(rig.shown_states(), [1]);
+}
+
+#[test]
+fn a_successor_that_lacks_any_blocks_refuses_the_state_after_a_public_one() {
+    for (blocks, is_by_time) in [(1, false), (2, false), (9, false), (1, true), (9, true)] {
+        let (mut old, mut new) = (Rig::leader(), Rig::leader());
+        let seconds = (blocks - 1) * MemoryView::BLOCK_INTERVAL_S;
+        let lock = if is_by_time { old.chain.tip().median_time + seconds } else { blocks };
+        let first = spend(&[coin(0)], 8_000).lock_time(lock).build();
+        old.begin_claim_of(&first, 1);
+        old.reply(CallId(0));
+        (0..blocks).for_each(|_| old.mine(&[]));
+        // The successor has only what was committed before the state was shown.
+        for _ in 0..20 {
+            old.apply_entries();
+            new.log().entries.clone_from(&old.log().entries);
+            if new.log().entries.len() > 1 {
+                break;
+            }
+            assert!(!old.pool.contains(&first.txid()));
+            old.run_for(Duration::from_millis(100));
+        }
+        old.finish();
+        assert!(old.pool.contains(&first.txid()));
+        new.audit = None;
+        new.apply_entries();
+        new.restart();
+        new.lead(true);
+        assert!(matches!(new.claim(2), Reply::Misarmed(BadClaim::Fired(_))), "{blocks}");
+        assert!(!new.pool.contains(&first.txid()));
+        new.answer(Request::Abandon(first.txid()));
+        new.finish();
+        assert!(matches!(new.claim(2), Reply::Watching(Ok(_))));
+    }
+}
+
+#[test]
+fn the_next_state_is_taken_until_the_old_one_is_due() {
     for mut rig in lone_and_leader() {
         rig.claim(1);
         rig.mine(&[]);
-        assert_eq!(matches!(rig.claim(2), Reply::Misarmed(BadClaim::Fired(_))), rig.log.is_some());
+        assert!(matches!(rig.claim(2), Reply::Watching(Ok(_))));
+        rig.mine(&[]);
+        assert!(matches!(rig.claim(3), Reply::Misarmed(BadClaim::Fired(_))));
     }
 }
