@@ -1,6 +1,8 @@
 //! The first step of a call: its dry run, and the record that it would save. No record changes here.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
 use ferro_pool::MemberOutcome;
@@ -122,6 +124,11 @@ impl PendingRecord {
                 draft.body.record.priority = draft.body.record.priority.max(old.record.priority);
             }
         }
+        let ended = draft.relations.ends.iter();
+        let ended = ended.filter_map(|old| old.wanted_slot(&reconciler.records.catalog));
+        // No bump fails for a label that cannot be read.
+        let ended = ended.filter_map(|slot| reconciler.records.get(slot).ok());
+        inherit_memo(&mut draft.body.record, ended, cx);
         cx.fit_record_to_group(&mut draft.body.record);
         Ok(draft)
     }
@@ -413,6 +420,29 @@ pub(super) fn keep_memo(record: &mut Record, (old, is_wanted): (&Record, bool), 
         let own = record.memo.as_deref().cloned().unwrap_or_default();
         record.memo = own.over(&Memo { deadline, ..memo.clone() }).shared();
     }
+}
+
+/// Gives a bump the label and the deadline that it does not say anew, from the most urgent record that it carries on.
+/// It does so if it keeps one of that record's transactions, or spends all of its coins. One that only takes its fee
+/// coin does another job.
+fn inherit_memo(record: &mut Record, ended: impl Iterator<Item = Arc<Record>>, cx: &Context<'_>) {
+    if record.kind() == RecordKind::Abandonment {
+        return;
+    }
+    let coins =
+        LazyCell::new(|| BTreeSet::from_iter(record.submitted_txs().flat_map(Tx::outpoints)));
+    let is_carried_on = |old: &Record| {
+        old.names().any(|txid| record.names().any(|own| own == txid))
+            || old.package(0).flat_map(Tx::outpoints).all(|coin| coins.contains(&coin))
+    };
+    let noted = ended.filter(|old| old.memo.is_some() && is_carried_on(old));
+    let memos = noted.map(|old| (old.due_height(cx), old.label()));
+    let Some((height, label)) = memos.min_by_key(|(height, _)| height.unwrap_or(u32::MAX)) else {
+        return;
+    };
+    let deadline = height.filter(|_| record.kind() != RecordKind::Ladder).map(Deadline::Height);
+    let own = record.memo.as_deref().cloned().unwrap_or_default();
+    record.memo = own.over(&Memo { label, deadline, ..Memo::default() }).shared();
 }
 
 /// Where an imported ladder stands, if it repeats one that is here.

@@ -162,6 +162,35 @@ fn a_repeat_keeps_what_it_does_not_say_anew_and_the_fee_outlasts_the_coins() {
 }
 
 #[test]
+fn a_bump_keeps_the_label_and_the_deadline_and_a_payment_from_the_fee_coin_does_not() {
+    let parent = spend(&[coin(0)], 200).build();
+    let package =
+        |fee_sat| vec![parent.clone(), spend(&[Utxo::of(&parent, 0), coin(1)], fee_sat).build()];
+    let lone = |coins: &[Utxo], fee_sat| vec![spend(coins, fee_sat).build()];
+    let justice = |fee_sat| lone(&[coin(0), coin(1)], fee_sat);
+    let cases = [
+        (package(700), package(5_000), Memo::default(), ("ours", Some(9))),
+        (justice(700), justice(5_000), Memo::default(), ("ours", Some(9))),
+        (justice(700), justice(5_000), memo("", Some(12)), ("ours", Some(12))),
+        (justice(700), justice(5_000), memo("new", None), ("new", Some(9))),
+        (justice(700), lone(&[coin(1)], 5_000), Memo::default(), ("", None)),
+    ];
+    for (old, new, said, (label, deadline_height)) in cases {
+        for mut rig in [relay_at(1), Rig::leader()] {
+            for (txs, memo) in [(old.clone(), memo("ours", Some(9))), (new.clone(), said.clone())] {
+                let submission = Submission { txs, max_feerate: None, by_courier: true };
+                rig.save_noted(Request::Submit(submission), memo);
+            }
+            rig.going_price = Some(FeeRate::new(500, 1));
+            rig.run_for(Duration::from_secs(5));
+            let listed = rig.at_risk().into_iter().map(|it| it.warning);
+            let listed = Vec::from_iter(listed.map(|it| (it.label, it.deadline_height)));
+            assert_eq!(listed, [(label.parse().ok(), deadline_height)]);
+        }
+    }
+}
+
+#[test]
 fn a_group_with_an_older_member_logs_no_memo() {
     let (mut rig, tx) = (Rig::leader(), spend(&[coin(0)], 700).build());
     rig.log().has_old_member = true;

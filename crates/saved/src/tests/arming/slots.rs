@@ -1,7 +1,7 @@
 //! Of the states in one slot, only the latest fires, and only where that is sure.
 
 use super::*;
-use crate::{BadClaim, Claim, Incomplete, Loss, Memo};
+use crate::{BadClaim, Claim, Incomplete, Log, Loss, Memo};
 
 const LOCK_HEIGHT: u32 = 2;
 
@@ -159,6 +159,7 @@ fn a_successor_that_lacks_any_blocks_refuses_the_state_after_a_public_one() {
         assert!(old.pool.contains(&first.txid()));
         new.audit = None;
         new.apply_entries();
+        new.settle();
         new.restart();
         new.lead(true);
         assert!(matches!(new.claim(2), Reply::Misarmed(BadClaim::Fired(_))), "{blocks}");
