@@ -33,6 +33,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - `a_network_with_an_electrum_server_has_few_genesis_coins_unless_it_began_without` failed once beside the other tests: `gettxout` did not find genesis coin 127,999. The test's own faucet draws that coin once in 16,000 runs, so it may be a wrong answer. It then passed 60 of 60, and is not traced. The test now reads what the faucet drew, so a second failure would be one.
 - In one hostile run on a starved host, a rescue by `sendrawtransaction` [never reached 95% of the builders](questions-and-revivals.md#with-the-feeds-attackers).
 - In three hostile runs of three on quiet cores, a rescue by `sendrawtransaction` [took 4.7 to 5.4 s](herds-passed-on.md#on-one-machine), twice at the reorganization.
+- During the reorganization, a wallet's node took [up to 0.64 s to acknowledge a rescue](questions-and-revivals.md#at-cee50de8), against 0.18 s at f7429a71.
 - Three hostile runs of 15 had [late ordinary payments](questions-and-revivals.md#where-the-late-payments-come-from), during the reorganization.
 - [Builders that are all full](full-builders.md#when-all-are-full) do not drain among 12,000 simulated nodes, nor did three real ones in one run of seven.
 - A restarted builder takes [18 s to get 9,600 couriers back](crowded-builder.md).

@@ -111,8 +111,51 @@ Both failed while the cores waited for their host for 9 to 13 minutes in all. Th
 
 In two probed runs, every payment that took over 3 s was lacking at the flooded builder, and all but one only there. In the run that failed, most were lacking at two or three builders, the jammed one first. So the tail is at builders that switch branches while they are attacked, on a machine whose 48 nodes all switch at once. We did not find out whether such a builder had yet to read the payment, or had dropped it. The 17 late payments of seed 9302 did not come back in two runs of that seed.
 
+## At cee50de8
+
+Each version ran its own `ferro bench --hostile`, alternately on 32 cores, in release builds with their profiles. f7429a71's has five attacks fewer, warm coins and no `revived`. Each cell is a p99 in seconds: by courier, without one, and by `sendrawtransaction`.
+
+| Seed | Program | `reorg` | `revived` | The worst other class | Gates | Wait for the host, s |
+|---|---|---|---|---|---|--:|
+| 9331 | f7429a71 | 0.83, 0.83, 1.73 | | 0.63, 0.75, 0.82 | 3 of 723 ordinary payments late | 100 |
+| 9331 | cee50de8 | **1.21, 1.34, 3.04** | 0.94, 1.22, 0.94 | 0.30, 0.39, 0.46 | passed | 56 |
+| 9332 | f7429a71 | 0.51, 0.47, 0.83 | | 0.46, 0.56, 0.44 | passed | 113 |
+| 9332 | cee50de8 | 0.41, 0.43, 0.78 | 0.49, 1.10, 0.83 | 0.25, 0.31, 0.41 | passed | 30 |
+| 9333 | f7429a71 | 0.78, 0.69, 1.01 | | 0.29, 1.35, 0.96 | passed | 126 |
+| 9333 | cee50de8 | 0.48, 0.42, 0.90 | 0.44, 0.80, 0.67 | 0.23, 0.30, 0.44 | passed | 31 |
+
+**No run met 0.35 s by courier, and the worst run of the six is the new program's.** Away from the reorganization it met all three goals in each run. But the release waited two to four times as long for the host, so these runs do not prove a gain.
+The rescues of [4.7 to 5.4 s at d86ee3c7](herds-passed-on.md#on-one-machine) did not come back on these seeds. They are still not traced.
+
+`reorg` has so few rescues that its p99 is its slowest. These are its stages by courier. Each is a p99 by itself, so they do not add up.
+
+| Seeds 9331 to 9333, s | f7429a71 | cee50de8 |
+|---|---|---|
+| Acknowledged | 0.12, 0.18, 0.07 | **0.64**, 0.17, **0.34** |
+| At the first builder | 0.16, 0.21, 0.15 | 0.69, 0.19, 0.38 |
+| At 95% of them | 0.83, 0.51, 0.78 | 1.21, 0.41, 0.48 |
+| The last poll | 0.54, 0.30, 0.61 | 0.73, 0.26, 0.09 |
+| The median at 95% | 0.32, 0.21, 0.21 | 0.20, 0.18, 0.19 |
+| Acknowledged, by `sendrawtransaction` | 0.30, 0.37, 0.24 | **0.90**, 0.37, **0.66** |
+
+- **The wallet's own node now takes 40 to 70% of the time**, against 10 to 35% in the release. It had the quieter host, so that looks like a loss. Cold coins may add to it. We did not trace whether the wait is in intake, verifying or saving.
+- The first builder follows within 0.06 s, so the courier adds little.
+- In two runs the last poll took 0.26 and 0.73 s. A builder was slow to answer, or the measuring process to read, and the rescue may have been there meanwhile.
+- The slowest ordinary payments took 6.2, 4.4 and 4.1 s, against 11.2, 2.5 and 4.4. The new program's were due 2 s or less after the first node switched branches, and the last node switched 6 to 12 s after the first. `lab/tools/slowest` did not show when the slowest rescues were due.
+
+| The mean node, over the three runs | f7429a71 | cee50de8 |
+|---|---|---|
+| A relay's CPU for a transaction, µs | 91 to 99 | 87 to 91 |
+| Its peak, MiB | 355 to 394 | 361 to 378 |
+| Bytes that it read for each byte, attacks included | 4.0 to 4.8 | 6.2 to 6.3 |
+| A builder's CPU, µs | 172 to 185 | 181 to 196 |
+| Its peak, MiB | 649 to 684 | 651 to 672 |
+| Its bytes for each byte | 6.6 to 7.8 | 12.0 to 13.1 |
+
+One ordinary call to cee50de8 got no answer in the first run. That is not traced, and the logs were not kept.
+
 ## What is left
 
-- No run has met the goal of 0.35 s with `revived` counted.
-- Three runs of 15 with the new retries had late ordinary payments. The next probe should log a carried payment's way through a switching builder's queues.
+- No run has met the goal of 0.35 s with `revived` counted. The next probe should time a rescue at its wallet's node during the switch.
+- Three runs of 15 with the new retries had late ordinary payments. Another should log a carried payment's way through a switching builder's queues.
 - From the order to reorganize, a revived rescue still takes 3 to 8 s. Nearly all of that is the builders' own switch.
