@@ -208,7 +208,7 @@ The hostile benchmark has five more attacks, and it and the herd spend confirmed
 
 ## The review from 1ee094e6 on
 
-A separate model review read the changes to existing tests, judges and benchmarks. No test was deleted or newly ignored.
+A separate model review read the changes to existing tests, judges and benchmarks. No test was newly ignored, and one was replaced.
 
 ### Tightened
 
@@ -235,8 +235,19 @@ A separate model review read the changes to existing tests, judges and benchmark
 
 ### As strict, or stricter
 
-Two tests of delivery drop the builders' Herds, so that they still try gossip and the source. The simulator's swallowers and the lab's traitor swallow Herds too. The director's provisional report makes no blocks, and counts open deadlines as missed. The test of two payers no longer expects to fail. The pool's model also announces each package, and its dry run still checks alone. An account may name the role `wallet`, and stays that account. The open case of a slot's lagging leader now needs five blocks, since one is cured and has a test.
+Two tests of delivery drop the builders' Herds, so that they still try gossip and the source. The simulator's swallowers and the lab's traitor swallow Herds too. The director's provisional report makes no blocks, and counts open deadlines as missed. The test of two payers no longer expects to fail. The pool's model also announces each package, and its dry run still checks alone. An account may name the role `wallet`, and stays that account. The check of promises also records blocks that were undone before any reading showed them, and judges as before.
+
+The test that a leader refuses a slot's next state one block early went with that margin. Its successors demand the refusal from a leader that lacks 1, 2 or 9 blocks, and both black-box forms remain.
 
 ### Not covered
 
 No attacker in the lab marks its offers as left to feeds, or sends junk as a Herd. `level-sides` holds payments to no time in the simulator, as `partition` does, though its test does.
+
+### Failures on a crowded machine
+
+`.ci/run` on 9bec547c, at a load of 100 to 220 on 32 cores, failed six tests. All pass on cce06fdd.
+
+- **Two were faults**: the alerts that `promtool` checks, and the census of builders that are all slow, which left one with a queue. [Later rules](full-builders.md#when-all-are-full) drain it.
+- **Four missed a time**: the demo, the benchmark with full pools, the Electrum benchmark and the run on three hosts. The last three ran in the same 45 s. The hosts' report shows the cores 0.02% idle then, with a task waiting for one 93% of the time, and for the disk under 2%. Its relays run at a niceness of 10. For the other three, starvation is an inference: their logs show no fault.
+
+These four hold real processes to real seconds, so they can fail again beside other heavy work.
