@@ -119,6 +119,11 @@ Neither of the first two depends on the size of the network, and no lower densit
 
 **The question for the large run:** what fails only among thousands? No rehearsal has 5,900 couriers at each builder, a feed that is many hops deep, or more than 55 hosts. It is [reported apart](run-of-7404.md).
 
+## What does a host of 52 spend now?
+
+The run of 7,404 had a quarter of a core for each relay, and its build was the first with offers that wait for the feed and with a fresh profile. No host of 52 has run that code.
+One machine has neither the tunnel nor the dear page faults, so the rehearsal of 424 is played again with profiles at each stage of the storm. They choose the cures, and are the baseline for them.
+
 ## Three failures, traced
 
 This is the run of 312. **Shown** means that the hosts' records, the profiles or the metrics of six relays show it. **Read** means that it is only read from the code of 65ca5c73. No cure has been tried.
