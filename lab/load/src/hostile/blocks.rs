@@ -17,6 +17,8 @@ use crate::Run;
 /// For a builder to catch up, make a block, and show it.
 const BLOCK_PATIENCE: Duration = Duration::from_secs(15);
 const POLL_GAP: Duration = Duration::from_millis(50);
+/// The log describes this many rescues that did not confirm.
+const TOLD_MISSES: usize = 200;
 
 /// Asks the builders that nobody attacks, in turn. A victim that missed its turn would only be
 /// passed over by the schedule, and asking makes every run meet its blocks at the same moments.
@@ -74,18 +76,22 @@ impl Miner {
             outcomes.iter().flat_map(|outcome| outcome.children.clone()).collect();
         loop {
             let (found, height) = (self.confirmations(children.clone()).await, self.height().await);
-            let (mut missed, mut open) = (0, 0);
-            for Outcome { children, deadline_height, .. } in outcomes {
+            let (mut missed, mut open) = (Vec::new(), Vec::new());
+            for outcome @ Outcome { children, deadline_height, .. } in outcomes {
                 let mut rungs = children.iter().filter_map(|child| found.get(child));
                 let was_in_time = rungs.clone().any(|rung| rung.first_height <= *deadline_height);
                 match (was_in_time, rungs.any(|rung| rung.stands)) {
                     (true, true) => {}
-                    (false, _) if height >= *deadline_height => missed += 1,
-                    _ => open += 1,
+                    (false, _) if height >= *deadline_height => missed.push(outcome),
+                    _ => open.push(outcome),
                 }
             }
-            if open == 0 || blocks_left == 0 {
-                return missed + open;
+            if open.is_empty() || blocks_left == 0 {
+                missed.append(&mut open);
+                for outcome in missed.iter().take(TOLD_MISSES) {
+                    eprintln!("unconfirmed: {}", outcome.story(self.run.start));
+                }
+                return missed.len();
             }
             blocks_left -= 1;
             self.mine().await;

@@ -304,11 +304,7 @@ impl Role<'_> {
             .iter()
             .filter(|outcome| outcome.time_s > PROMISED_S)
         {
-            let due_s = (it.due - timetable.start).as_secs_f64();
-            eprintln!(
-                "late: {:?} by {:?}, due at {due_s:.1} s, {:?}",
-                it.class, it.path, it.refusal
-            );
+            eprintln!("late: {}", it.story(timetable.start));
         }
         sleep_until(timetable.splits).await;
         bench.phases.end("waiting");

@@ -74,6 +74,8 @@ struct Shared {
 pub(super) struct Outcome {
     pub(super) class: Class,
     pub(super) path: Path,
+    /// The name of the wallet's node.
+    node: String,
     /// When its clock started.
     pub(super) due: Instant,
     /// Infinite if it was refused, or did not arrive, as it cannot once a rival has confirmed.
@@ -88,6 +90,22 @@ pub(super) struct Outcome {
     /// Any one of these must confirm by the deadline.
     pub(super) children: Vec<Txid>,
     pub(super) deadline_height: u32,
+}
+
+impl Outcome {
+    /// What it takes to trace a miss, in a run that began at `start`.
+    pub(super) fn story(&self, start: Instant) -> String {
+        let Self { class, path, node, due, time_s, refusal, .. } = self;
+        let due_s = (*due - start).as_secs_f64();
+        let acknowledged_s =
+            self.acknowledged_at.map_or(f64::INFINITY, |at| (at - *due).as_secs_f64());
+        let first_s = self.timeline.map_or(f64::NAN, |timeline| timeline.first_builder_s);
+        format!(
+            "{class:?} by {path:?} at {node}, due at {due_s:.1} s: acknowledged after \
+             {acknowledged_s:.1}, at a builder after {first_s:.1}, arrived after {time_s:.1}, \
+             refusal {refusal:?}"
+        )
+    }
 }
 
 /// One rescue that is to be played.
@@ -350,6 +368,7 @@ impl Rescue {
         let outcome = Outcome {
             class: self.class,
             path: self.path,
+            node: self.shared.nodes[self.node].name.clone(),
             due: self.due,
             time_s: f64::INFINITY,
             timeline: None,
