@@ -39,4 +39,4 @@ Making another account's ladder a fellow was not enough. A first call outbids an
 - The operator cannot end a named account's record, but by that account's password.
 - The request queues, the log of events, the remembered parents and the cap on tombstones are shared. A flood delays another account's calls, though not its armed records.
 - `fees_sat` covers only the records that are still kept.
-- The check of promises, the ledger's audit and the model know no named accounts.
+- The ledger's audit and the model know no named accounts.

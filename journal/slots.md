@@ -27,4 +27,4 @@ Two states of one channel were armed as timed closes, and the older confirmed. T
 
 ## What is left
 
-A lone node writes no release, so that a failed disk does not stop its close, and goes by its own tip. A node that is restored from an old backup cannot know of a later state. The manual says to arm the latest first. The lab's check of promises arms no slots.
+A lone node writes no release, so that a failed disk does not stop its close, and goes by its own tip. A node that is restored from an old backup cannot know of a later state. The manual says to arm the latest first.
