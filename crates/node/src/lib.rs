@@ -39,7 +39,8 @@ pub use ferro_saved::{
     StoreId, Submission, Submitter, Timestamp, Usage, Warning, WatchChange, WatchExport,
     WatchLimit, WatchStats, Write, WriteId,
 };
-pub use ferro_sync::readiness::{Progress, Stage, Unready};
+pub use ferro_sync::progress::{Progress, Stage};
+pub use ferro_sync::readiness::Unready;
 pub use group::GroupSettings;
 pub use node::{Disk, DiskError, Node};
 pub use pool_log::{PoolChange, PoolLog};

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use ferro_relay::peers::EvictionOrder;
+use ferro_crowds::EvictionOrder;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use ferro_relay::peers::EvictionOrder;
+use ferro_crowds::EvictionOrder;
 use ferro_wire::LinkId;
 
 use crate::link::Link;

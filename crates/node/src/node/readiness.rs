@@ -5,7 +5,8 @@ use std::time::Duration;
 use ferro_pool::{Reason, Refusal};
 use ferro_relay::heartbeats::{FRESH_FOR, Freshness};
 use ferro_sync::blocks::Blocks;
-use ferro_sync::readiness::{Action, Context, PAUSE, Progress, Readiness, Unready};
+use ferro_sync::progress::Progress;
+use ferro_sync::readiness::{Action, Context, PAUSE, Readiness, Unready};
 use ferro_wire::{Clock, Moment};
 
 use crate::builders::agreed_height;

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferro_crowds::Group;
 use ferro_wire::peers::MAX_CONTACTS;
 use ferro_wire::{Contact, Moment, NodeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::group::Group;
 use super::retry::Retry;
 
 /// The longest that we wait before dialling a contact again, after it has failed or said that it is

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use ferro_crowds::Group;
 use ferro_wire::peers::{GoodbyeReason, Hello, PeerMessage};
 use ferro_wire::{Contact, LinkId, Moment, Purpose};
 use rand::seq::IndexedRandom;
 
 use super::book::Evidence;
-use super::group::Group;
 use super::link::{Link, Role, Stage};
 use super::outbound::Dialer;
 use super::{MAX_GOSSIP_LINKS, Peers};

@@ -5,7 +5,7 @@
 //! of the [`Peer`]. A courier link that we dialled is the exception: it is up as soon as the
 //! handshake is, because a rescue is waiting.
 //!
-//! - `outbound` keeps the node's own slots filled, spread over address `group`s, from the `book`.
+//! - `outbound` keeps the node's own slots filled, spread over address groups, from the `book`.
 //! - `inbound` caps the links that others open, and evicts from the most crowded group.
 //! - `manual` carries out the operator's orders: `addnode`, and closing links.
 //! - `trust` says which nodes are believed about the chain, and reaches them.
@@ -13,9 +13,7 @@
 
 mod bans;
 mod book;
-mod eviction;
 mod greeting;
-mod group;
 mod inbound;
 mod link;
 mod manual;
@@ -37,7 +35,6 @@ use rand_chacha::ChaCha8Rng;
 
 use self::bans::Bans;
 use self::book::{AddressBook, Evidence};
-pub use self::eviction::EvictionOrder;
 pub use self::link::PeerInfo;
 use self::link::{Link, Role, Stage};
 pub use self::manual::{MAX_ADDED, PeerCommand, PeerCommandError};
@@ -390,7 +387,7 @@ impl Peers {
 
     fn learn(&mut self, now: Moment, contact: Contact, evidence: Evidence, teller: SocketAddr) {
         if contact.id != self.me.id
-            && group::is_plausible(contact.address, teller)
+            && ferro_crowds::is_plausible(contact.address, teller)
             && !self.bans.contains(contact.id, now)
         {
             self.book.add(contact, evidence, teller, &mut self.rng);

@@ -9,11 +9,11 @@
 
 use std::time::Duration;
 
+use ferro_crowds::Group;
 use ferro_wire::peers::{GoodbyeReason, PeerMessage};
 use ferro_wire::{Contact, LinkId, Moment, NodeId, Purpose};
 use rand::seq::IteratorRandom;
 
-use super::group::Group;
 use super::link::{Link, Role, Stage};
 use super::manual::Added;
 use super::retry::Retry;

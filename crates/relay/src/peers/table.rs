@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ferro_crowds::EvictionOrder;
 use ferro_wire::{LinkId, NodeId, Purpose};
 
-use super::EvictionOrder;
 use super::link::{Link, Role};
 use crate::Direction;
 

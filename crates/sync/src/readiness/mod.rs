@@ -9,7 +9,6 @@ mod freshness;
 mod lagging_builders;
 mod lost_block;
 mod peer_tips;
-mod progress;
 mod seeking;
 mod standing;
 mod unready;
@@ -23,10 +22,9 @@ use ferro_relay::peers::Peers;
 use ferro_wire::{Clock, Moment, NodeId};
 
 use crate::blocks::{Blocks, FAR_BEHIND};
+use crate::progress::{Meter, Progress, Stage};
 use crate::snapshots::Snapshots;
 use freshness::Hearing;
-use progress::Meter;
-pub use progress::{Progress, Stage};
 use seeking::Seeking;
 pub use unready::Unready;
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use ferro_wire::NodeId;
 
-use super::progress::Progress;
+use crate::progress::Progress;
 
 /// Why a node does not answer about the chain and the pool.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -43,7 +43,7 @@ use shelf::{Shelf, Votes};
 use sources::Sources;
 
 use crate::blocks::Blocks;
-use crate::readiness::Stage;
+use crate::progress::Stage;
 
 /// How soon a chore that has failed is tried again, and how often a need or a download is looked at.
 const RETRY: Duration = Duration::from_secs(2);

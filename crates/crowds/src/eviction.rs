@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use super::group::Group;
+use crate::group::Group;
 
 /// Connections that compete for a limited number of places. Every operation takes logarithmic
 /// time, so a flood of newcomers costs little however many places there are.

@@ -7,10 +7,11 @@ use std::net::{IpAddr, SocketAddr};
 /// loopback host. Identities cost nothing and groups cost money, so fairness is between groups.
 /// No rule refuses anything for its group alone, because a whole network may sit in one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Group(u64);
+pub struct Group(u64);
 
 impl Group {
-    pub(super) fn of(address: SocketAddr) -> Self {
+    /// The group that `address` is in.
+    pub fn of(address: SocketAddr) -> Self {
         let ip = address.ip().to_canonical();
         let (kind, bits) = match (ip, Scope::of(ip)) {
             (IpAddr::V4(ip), Scope::Public) => (0, ip.to_bits() >> 16),
@@ -22,7 +23,7 @@ impl Group {
     }
 
     /// The group that occurs most often, and of equals the one that occurs last.
-    pub(super) fn most_crowded(groups: impl Iterator<Item = Self>) -> Option<Self> {
+    pub fn most_crowded(groups: impl Iterator<Item = Self>) -> Option<Self> {
         let mut crowds = BTreeMap::<Self, (usize, usize)>::new();
         for (position, group) in groups.enumerate() {
             let (count, last) = crowds.entry(group).or_default();
@@ -34,7 +35,7 @@ impl Group {
 
 /// Whether `address`, heard from `teller`, is worth dialling. A stranger on the internet must not
 /// be able to point us at our own machine or our private network.
-pub(super) fn is_plausible(address: SocketAddr, teller: SocketAddr) -> bool {
+pub fn is_plausible(address: SocketAddr, teller: SocketAddr) -> bool {
     let ip = address.ip().to_canonical();
     address.port() != 0
         && !ip.is_unspecified()

@@ -37,10 +37,10 @@ pub struct Progress {
 }
 
 /// Follows the progress from one review to the next.
-pub(super) struct Meter {
-    pub(super) progress: Option<Progress>,
+pub(crate) struct Meter {
+    pub(crate) progress: Option<Progress>,
     /// When the stage began, or more of it was last done.
-    pub(super) moved_at: Moment,
+    pub(crate) moved_at: Moment,
     /// What was done at two earlier moments.
     marks: [(Moment, u64); 2],
 }
@@ -58,12 +58,12 @@ impl Stage {
 }
 
 impl Meter {
-    pub(super) fn new(now: Moment) -> Self {
+    pub(crate) fn new(now: Moment) -> Self {
         Self { progress: None, moved_at: now, marks: [(now, 0); 2] }
     }
 
     /// Takes the stage, with what is done and all that there is.
-    pub(super) fn update(&mut self, reading: Option<(Stage, u64, u64)>, now: Moment) {
+    pub(crate) fn update(&mut self, reading: Option<(Stage, u64, u64)>, now: Moment) {
         let before = self.progress.take();
         let Some((stage, done, total)) = reading else { return };
         match before.filter(|before| before.stage == stage && before.done <= done) {
