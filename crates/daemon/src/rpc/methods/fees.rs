@@ -19,8 +19,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 pub(super) const METHODS: &[Method] = &[Method {
     name: "estimatesmartfee",
-    about: "Gives the feerate that should confirm a small package within `conf_target` blocks. It \
-            always has an answer, which this node accepts.",
+    about: "Gives the feerate that should confirm a small package within `conf_target` blocks. This \
+            node accepts it. Error -28 if restarted builders leave it nothing to go by for 10 s.",
     params: &[
         Param::required("conf_target", Kind::Number, "1 to 1008 blocks"),
         Param::optional(

@@ -45,6 +45,7 @@ fn overview() -> String {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
     use std::{env, fs};
 
     use ferro_rpc::auth::Access;
@@ -71,6 +72,31 @@ mod tests {
         "listpackages",
         "getstatus",
     ];
+    /// Core's manual says all that there is to say of these, so they are only named.
+    const AS_IN_CORE: &[&str] = &[
+        "getrawmempool",
+        "getmempoolentry",
+        "getmempoolancestors",
+        "getmempooldescendants",
+        "getmempoolcluster",
+        "getmempoolfeeratediagram",
+        "gettxout",
+        "decoderawtransaction",
+        "getindexinfo",
+        "getbestblockhash",
+        "getblockcount",
+        "getblockhash",
+        "getblockheader",
+        "getchaintips",
+        "waitfornewblock",
+        "getaddednodeinfo",
+        "disconnectnode",
+        "listbanned",
+        "clearbanned",
+        "help",
+        "uptime",
+        "stop",
+    ];
     const TABLE_HEAD: &str = "
 ## Other methods
 
@@ -79,6 +105,26 @@ mod tests {
 | Method | Least role | What it does |
 |---|---|---|
 ";
+
+    /// A method's section. Of an argument that an earlier section has described, it gives only a
+    /// link. `described` has each argument's line, and the method that had it first.
+    fn section(method: &Method, described: &mut HashMap<String, &'static str>) -> String {
+        let mut text = method.description();
+        let mut repeats = BTreeMap::<&str, Vec<String>>::new();
+        for param in method.params {
+            let first = *described.entry(param.description()).or_insert(method.name);
+            if first != method.name {
+                text = text.replace(&param.description(), "");
+                repeats.entry(first).or_default().push(format!("`{}`", param.name()));
+            }
+        }
+        let link = |(first, names): (&&str, &Vec<String>)| {
+            format!("- {}: as in [`{first}`](#{first})\n", names.join(", "))
+        };
+        let links: String = repeats.iter().map(link).collect();
+        let text = text.replacen("\nResult:", &format!("{links}\nResult:"), 1);
+        format!("\n### {}\n\n    {}\n\n{text}\n", method.name, method.usage())
+    }
 
     #[test]
     fn the_reference_is_the_method_table() {
@@ -90,17 +136,23 @@ mod tests {
         let (in_full, others): (Vec<_>, Vec<_>) =
             methods.partition(|method| IN_FULL.contains(&method.name));
         let mut wanted = format!("{preface}{MARKER}\n## Main methods\n");
-        for method in in_full {
-            let (name, usage, text) = (method.name, method.usage(), method.description());
-            wanted += &format!("\n### {name}\n\n    {usage}\n\n{text}\n");
-        }
+        let mut described = HashMap::new();
+        wanted.extend(in_full.into_iter().map(|method| section(method, &mut described)));
         wanted += TABLE_HEAD;
+        let mut as_in_core = BTreeMap::<&str, Vec<String>>::new();
         for method in others {
             let role = match method.access() {
                 Access::Public => "any",
                 access => access.roles().last().unwrap().into(),
             };
-            wanted += &format!("| `{}` | {role} | {} |\n", method.usage(), method.about);
+            if AS_IN_CORE.contains(&method.name) {
+                as_in_core.entry(role).or_default().push(format!("`{}`", method.name));
+            } else {
+                wanted += &format!("| `{}` | {role} | {} |\n", method.usage(), method.about);
+            }
+        }
+        for (role, names) in as_in_core {
+            wanted += &format!("| {} | {role} | As in Core. |\n", names.join(", "));
         }
         if env::var_os("UPDATE_DOCS").is_some() {
             return fs::write(path, wanted).unwrap();
