@@ -124,6 +124,20 @@ Neither of the first two depends on the size of the network, and no lower densit
 The run of 7,404 had a quarter of a core for each relay, and its build was the first with offers that wait for the feed and with a fresh profile. No host of 52 has run that code.
 One machine has neither the tunnel nor the dear page faults, so the rehearsal of 424 is played again with profiles at each stage of the storm. They choose the cures, and are the baseline for them.
 
+**It [missed 14 of 31 lines](../results/scale/rehearsals/424-baseline/goals.txt).** That was one run of e2247589. The relays' hosts were 14% idle when calm and 2% in the storm, where a full block took 32 s to the median node.
+These machines were the worst that we have had: seven builders lost 27 to 58% of their cores to the hypervisor. We also ordered the faults wrongly, so the power cut came 16 s late and the cut 20 s late, and its healing fell in the last seconds of the traffic. That the cut passed therefore shows little.
+
+| Share of a relays' host, 105 s into the storm | |
+|---|--:|
+| Main threads | 59% |
+| Of that, looking up whether an offered transaction has just confirmed | 5% |
+| Threads that check signatures | 17% |
+| The tunnel | 12% |
+
+**The director overstated its times at narrowed builders.** It told a builder's post of a rescue only when that was due, over the narrow link, and it dropped news that reached it after 15 s, whatever time the news gave.
+That fits the run of 7,404, where the director's p99 was 2.7 to 3.6 s in every class and that of the other observers 0.5 to 0.9, and it may be all that happened to the eight rescues there. A post now has each rescue 20 s early and asks nothing until it is due.
+Its news is awaited 20 s longer, and judged by the times in it. The ten seconds and the fifteen are unchanged.
+
 ## Three failures, traced
 
 This is the run of 312. **Shown** means that the hosts' records, the profiles or the metrics of six relays show it. **Read** means that it is only read from the code of 65ca5c73. No cure has been tried.

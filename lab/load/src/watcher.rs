@@ -37,6 +37,8 @@ pub(super) struct Watchlist {
 pub(super) struct Watched {
     pub(super) id: u64,
     pub(super) scheduled_us: u64,
+    /// A lookout asks nothing about it before this.
+    pub(super) from_us: u64,
     probes: Vec<Probe>,
 }
 
@@ -60,7 +62,11 @@ impl Watched {
             let unspent = outputs.find(|output| !spent.contains(output))?;
             Some(Probe { spent: tx.outpoints().next()?, unspent })
         };
-        Self { id, scheduled_us, probes: txs.iter().filter_map(probe).collect() }
+        Self { id, scheduled_us, from_us: 0, probes: txs.iter().filter_map(probe).collect() }
+    }
+
+    pub(super) fn not_before(self, from_us: u64) -> Self {
+        Self { from_us, ..self }
     }
 
     /// Whether this round of polls asks about it.

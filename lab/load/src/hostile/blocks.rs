@@ -17,7 +17,7 @@ use crate::Run;
 /// For a builder to catch up, make a block, and show it.
 const BLOCK_PATIENCE: Duration = Duration::from_secs(15);
 const POLL_GAP: Duration = Duration::from_millis(50);
-/// The log describes this many rescues that did not confirm.
+/// The log describes this many rescues that missed their deadlines.
 const TOLD_MISSES: usize = 200;
 
 /// Asks the builders that nobody attacks, in turn. A victim that missed its turn would only be
@@ -76,22 +76,21 @@ impl Miner {
             outcomes.iter().flat_map(|outcome| outcome.children.clone()).collect();
         loop {
             let (found, height) = (self.confirmations(children.clone()).await, self.height().await);
-            let (mut missed, mut open) = (Vec::new(), Vec::new());
+            let (mut missed, mut open) = (Vec::new(), 0);
             for outcome @ Outcome { children, deadline_height, .. } in outcomes {
                 let mut rungs = children.iter().filter_map(|child| found.get(child));
                 let was_in_time = rungs.clone().any(|rung| rung.first_height <= *deadline_height);
                 match (was_in_time, rungs.any(|rung| rung.stands)) {
                     (true, true) => {}
                     (false, _) if height >= *deadline_height => missed.push(outcome),
-                    _ => open.push(outcome),
+                    _ => open += 1,
                 }
             }
-            if open.is_empty() || blocks_left == 0 {
-                missed.append(&mut open);
+            if open == 0 || blocks_left == 0 {
                 for outcome in missed.iter().take(TOLD_MISSES) {
-                    eprintln!("unconfirmed: {}", outcome.story(self.run.start));
+                    eprintln!("past its deadline: {}", outcome.story(self.run.start));
                 }
-                return missed.len();
+                return missed.len() + open;
             }
             blocks_left -= 1;
             self.mine().await;

@@ -13,7 +13,7 @@ use ferro_launcher::NodeEntry;
 use ferro_measure::{Ledger, Return};
 use ferro_rpc::client::{CallError, RpcError};
 use futures_util::FutureExt;
-use futures_util::future::{FusedFuture, join_all};
+use futures_util::future::{FusedFuture, join_all, maybe_done};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
@@ -261,11 +261,13 @@ impl Rescue {
     }
 
     async fn plain(&self, txs: [Tx; 2]) -> Outcome {
-        if self.class == Class::Jammed {
-            sleep_until(self.due - TIP_OFF_LEAD).await;
-            self.shared.informer.tip_off(&txs[1]).await;
-        }
-        self.time(&txs[1..], self.submit(&txs)).await
+        let tip_off = async {
+            if self.class == Class::Jammed {
+                sleep_until(self.due - TIP_OFF_LEAD).await;
+                self.shared.informer.tip_off(&txs[1]).await;
+            }
+        };
+        self.time(&txs[1..], tip_off, self.submit(&txs)).await
     }
 
     async fn pinned(&self, channel: &Channel) -> Outcome {
@@ -283,7 +285,7 @@ impl Rescue {
         // So far off that the deadline itself never makes the ladder climb.
         let deadline_height = self.shared.run.setup.height + 100;
         let arguments = json!([[hex(&parent)], hex_all(&rungs), deadline_height]);
-        self.time(&rungs, self.call("submitladder", arguments)).await
+        self.time(&rungs, async {}, self.call("submitladder", arguments)).await
     }
 
     async fn cycled(&self, channel: &Channel) -> Outcome {
@@ -292,11 +294,14 @@ impl Rescue {
         self.attack(self.due - MOVE, self.attacker_node(), &[txs[0].clone(), displacer.clone()]);
         self.attack(self.due, self.attacker_node(), &[withdrawal]);
         self.shared.staked_sat.fetch_add(fee_sat, Ordering::Relaxed);
-        sleep_until(self.due - 2 * MOVE).await;
+        let packages: [&[Tx]; 2] = [&txs[1..], &[displacer]];
+        let (lookout, number) = (&self.shared.lookout, self.number.into());
+        let mut watch =
+            pin!(maybe_done(lookout.watch_from(number, self.due - MOVE, self.due, &packages)));
+        _ = timeout_at(self.due - 2 * MOVE, &mut watch).await;
         let comeback = async {
-            sleep_until(self.due - MOVE).await;
-            let packages: [&[Tx]; 2] = [&txs[1..], &[displacer]];
-            let watch = self.shared.lookout.watch(self.number.into(), self.due, &packages);
+            watch.as_mut().await;
+            let watch = watch.as_mut().take_output().expect("it has just been awaited");
             watch.comeback(self.due, self.due, &[]).await
         };
         let (mut outcome, comeback) = self.outcome(&txs[1..], self.submit(&txs), comeback).await;
@@ -319,16 +324,18 @@ impl Rescue {
         Outcome { time_s: after_conflict_s, absence_s: Some(after_withdrawal_s), ..outcome }
     }
 
-    /// Makes the submission when it is due, and times any of `children` to the builders. A pool
+    /// Makes the submission when it is due and the `prelude` is over, and times any of `children` to the builders. A pool
     /// holds no child without its parent.
     async fn time(
         &self,
         children: &[Tx],
+        prelude: impl Future<Output = ()>,
         submission: impl Future<Output = Result<(), String>>,
     ) -> Outcome {
-        sleep_until(self.due).await;
         let packages: Vec<&[Tx]> = children.chunks(1).collect();
-        let watch = self.shared.lookout.watch(self.number.into(), self.due, &packages);
+        let watch =
+            self.shared.lookout.watch_from(self.number.into(), self.due, self.due, &packages);
+        let (watch, ()) = tokio::join!(watch, prelude);
         let hostile = (self.class == Class::Reorg).then(|| self.shared.cast.reorganizer());
         let arrival = watch.arrival(self.due, hostile.as_slice());
         let (outcome, timeline) = self.outcome(children, submission, arrival).await;

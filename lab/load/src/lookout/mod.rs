@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_measure::{Arrivals, Comeback, Poll, Return};
-use tokio::sync::mpsc;
+use tokio::sync::{broadcast, mpsc};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use self::poller::{Holds, Packages, Poller, Round};
 use crate::Run;
@@ -26,11 +26,24 @@ use crate::watcher::Watched;
 pub(super) const PATIENCE: Duration = Duration::from_secs(15);
 /// A builder whose post cannot be reached is polled from here for so long, and then the post is tried again.
 const WITHOUT_POST: Duration = Duration::from_secs(5);
+/// A post's link may be narrow, so it gets a subject this early if it can, and its news may be this late.
+const POST_LAG: Duration = Duration::from_secs(20);
+/// A post that falls this many changes behind is consulted afresh.
+const CHANGES: usize = 1 << 16;
 
 #[derive(Clone)]
 pub(super) struct Lookout {
     run: Arc<Run>,
     subjects: Arc<Mutex<BTreeMap<u64, Subject>>>,
+    changes: broadcast::Sender<Change>,
+    /// [`POST_LAG`], or nothing if there are no posts.
+    lag: Duration,
+}
+
+#[derive(Clone)]
+enum Change {
+    Come(Packages),
+    Gone(u64),
 }
 
 /// Some packages that one rescue wants to hear about.
@@ -48,8 +61,16 @@ struct Sighting {
 
 /// The sightings of one subject. Dropping it ends the polling.
 pub(super) struct Watch {
-    run: Arc<Run>,
+    lookout: Lookout,
+    number: u64,
     news: mpsc::UnboundedReceiver<Sighting>,
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.lookout.subjects().remove(&self.number);
+        _ = self.lookout.changes.send(Change::Gone(self.number));
+    }
 }
 
 impl Lookout {
@@ -64,7 +85,9 @@ impl Lookout {
         posts: &[SocketAddr],
         tasks: &mut JoinSet<()>,
     ) -> Self {
-        let lookout = Self { run: run.clone(), subjects: Arc::default() };
+        let lag = if posts.is_empty() { Duration::ZERO } else { POST_LAG };
+        let changes = broadcast::Sender::new(CHANGES);
+        let lookout = Self { run: run.clone(), subjects: Arc::default(), changes, lag };
         for builder in 0..run.setup.builders {
             let (lookout, post) = (lookout.clone(), posts.get(builder).copied());
             tasks.spawn(async move {
@@ -81,12 +104,35 @@ impl Lookout {
     /// Starts to ask about `packages`, under a number that no other subject has. They are asked
     /// about most often until a little after `due`.
     pub(super) fn watch(&self, number: u64, due: Instant, packages: &[&[Tx]]) -> Watch {
-        let due_us = (due - self.run.start).as_micros() as u64;
-        let watched = |txs: &&[Tx]| Arc::new(Watched::of(number, due_us, txs));
+        self.open(number, self.run.start, due, packages)
+    }
+
+    /// Waits until `from`, and then is as [`watch`](Self::watch). The posts are told beforehand.
+    pub(super) async fn watch_from(
+        &self,
+        number: u64,
+        from: Instant,
+        due: Instant,
+        packages: &[&[Tx]],
+    ) -> Watch {
+        sleep_until(from - self.lag).await;
+        let watch = self.open(number, from, due, packages);
+        sleep_until(from).await;
+        watch
+    }
+
+    fn open(&self, number: u64, from: Instant, due: Instant, packages: &[&[Tx]]) -> Watch {
+        let (from_us, due_us) = (self.micros(from), self.micros(due));
+        let watched = |txs: &&[Tx]| Arc::new(Watched::of(number, due_us, txs).not_before(from_us));
+        let packages: Packages = packages.iter().map(watched).collect();
         let (sender, news) = mpsc::unbounded_channel();
-        let subject = Subject { packages: packages.iter().map(watched).collect(), news: sender };
-        self.subjects().insert(number, subject);
-        Watch { run: self.run.clone(), news }
+        self.subjects().insert(number, Subject { packages: packages.clone(), news: sender });
+        _ = self.changes.send(Change::Come(packages));
+        Watch { lookout: self.clone(), number, news }
+    }
+
+    fn micros(&self, moment: Instant) -> u64 {
+        (moment - self.run.start).as_micros() as u64
     }
 
     async fn poll(&self, builder: usize, period: Duration) {
@@ -101,9 +147,7 @@ impl Lookout {
 
     /// In the order of their numbers.
     fn open_subjects(&self) -> Vec<Packages> {
-        let mut subjects = self.subjects();
-        subjects.retain(|_, subject| !subject.news.is_closed());
-        subjects.values().map(|subject| subject.packages.clone()).collect()
+        self.subjects().values().map(|subject| subject.packages.clone()).collect()
     }
 
     /// Passes on a builder's answer, if the round asked about that subject. Returns whether it is still open.
@@ -140,7 +184,7 @@ impl Watch {
 
     /// Waits until 95% of the builders that are not `left_out` hold any of the packages at once.
     pub(super) async fn arrival(mut self, due: Instant, left_out: &[usize]) -> Timeline {
-        let mut arrivals = Arrivals::new(self.run.setup.builders);
+        let mut arrivals = Arrivals::new(self.lookout.run.setup.builders);
         arrivals.watch(0);
         left_out.iter().for_each(|builder| arrivals.set_running(*builder, false, 0));
         // When each poll that found it was answered, and asked.
@@ -153,11 +197,11 @@ impl Watch {
             };
             if is_held {
                 finds_us.insert(poll.answered_us, poll.asked_us);
-                let found_s = seconds_between(self.micros(due), poll.answered_us);
+                let found_s = seconds_between(self.lookout.micros(due), poll.answered_us);
                 timeline.first_builder_s = timeline.first_builder_s.min(found_s);
             }
             if let Some(at_us) = arrivals.observe(0, builder, is_held, poll) {
-                timeline.arrived_s = seconds_between(self.micros(due), at_us);
+                timeline.arrived_s = seconds_between(self.lookout.micros(due), at_us);
                 timeline.poll_s = seconds_between(*finds_us.get(&at_us).unwrap_or(&at_us), at_us);
                 break;
             }
@@ -174,8 +218,9 @@ impl Watch {
         gone_by: Instant,
         left_out: &[usize],
     ) -> Return {
-        let builders = self.run.setup.builders;
-        let mut comeback = Comeback::new(builders, self.run.now_us(), self.micros(withdrawn));
+        let builders = self.lookout.run.setup.builders;
+        let (now_us, withdrawn_us) = (self.lookout.run.now_us(), self.lookout.micros(withdrawn));
+        let mut comeback = Comeback::new(builders, now_us, withdrawn_us);
         left_out.iter().for_each(|builder| comeback.remove_builder(*builder));
         while let Some(Sighting { builder, poll, holds }) =
             self.next_before(gone_by + PATIENCE).await
@@ -191,12 +236,16 @@ impl Watch {
         Return::NEVER
     }
 
+    /// The next answer that a builder gave before `deadline`, however late a post brings it.
     async fn next_before(&mut self, deadline: Instant) -> Option<Sighting> {
-        timeout_at(deadline, self.news.recv()).await.ok()?.filter(|_| Instant::now() < deadline)
-    }
-
-    fn micros(&self, moment: Instant) -> u64 {
-        (moment - self.run.start).as_micros() as u64
+        let (deadline_us, last_call) = (self.lookout.micros(deadline), deadline + self.lookout.lag);
+        while Instant::now() < last_call {
+            let sighting = timeout_at(last_call, self.news.recv()).await.ok()??;
+            if sighting.poll.answered_us < deadline_us {
+                return Some(sighting);
+            }
+        }
+        None
     }
 }
 

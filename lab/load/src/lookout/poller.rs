@@ -28,7 +28,8 @@ pub(super) struct Round {
 
 impl Round {
     pub(super) fn covers(&self, subject: &Packages) -> bool {
-        self.is_slow || subject[0].is_due(self.poll.asked_us, self.number)
+        let (subject, asked_us) = (&subject[0], self.poll.asked_us);
+        subject.from_us <= asked_us && (self.is_slow || subject.is_due(asked_us, self.number))
     }
 }
 

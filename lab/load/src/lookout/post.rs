@@ -1,8 +1,8 @@
 //! Polls a builder from its own host, for a [`Lookout`] on another.
 //!
 //! Polls that crossed the network would fill a narrow link, and wait in it. A post is told each subject once,
-//! and reports the times of each round and the answers that have changed. So a slow link delays the news, but
-//! not the times in it.
+//! before it is due, and reports the times of each round and the answers that have changed. So a slow link delays the
+//! news, but not the times in it.
 
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
@@ -20,8 +20,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::Lookout;
 use super::poller::{Holds, Packages, Poller, Round};
+use super::{Change, Lookout};
 use crate::watcher::Watched;
 use crate::{LoadError, Run};
 
@@ -52,9 +52,9 @@ async fn report(stream: TcpStream, run: Arc<Run>, node: usize) -> io::Result<Inf
         loop {
             let (come, gone): Order = read(&mut reader).await?;
             let mut subjects = subjects();
-            subjects.retain(|number, _| !gone.contains(number));
             let come = come.into_iter().map(|it| Packages::from_iter(it.into_iter().map(Arc::new)));
             subjects.extend(come.filter_map(|it| Some((it.first()?.id, it))));
+            gone.iter().for_each(|number| _ = subjects.remove(number));
         }
     };
     let polling = async {
@@ -84,16 +84,19 @@ pub(super) async fn consult(
     let (mut reader, mut writer) = split(TcpStream::connect(address).await?)?;
     write(&mut writer, &period).await?;
     let ordering = async {
-        let mut ordered = Vec::new();
+        let mut changes = lookout.changes.subscribe();
+        let (mut come, mut gone) = (lookout.open_subjects(), Vec::new());
         loop {
-            let mut come = lookout.open_subjects();
-            let now = Vec::from_iter(come.iter().map(|packages| packages[0].id));
-            come.retain(|packages| ordered.binary_search(&packages[0].id).is_err());
-            let mut gone = std::mem::replace(&mut ordered, now);
-            gone.retain(|number| ordered.binary_search(number).is_err());
+            while !changes.is_empty() {
+                match changes.recv().await.map_err(io::Error::other)? {
+                    Change::Come(packages) => come.push(packages),
+                    Change::Gone(number) => gone.push(number),
+                }
+            }
             if come.len() + gone.len() > 0 {
                 let copy = |it: Packages| it.into_iter().map(Arc::unwrap_or_clone).collect();
-                write::<Order>(&mut writer, &(come.into_iter().map(copy).collect(), gone)).await?;
+                let order = (come.drain(..).map(copy).collect(), std::mem::take(&mut gone));
+                write::<Order>(&mut writer, &order).await?;
             }
             sleep(period).await;
         }
@@ -217,5 +220,49 @@ mod tests {
         holds.store(true, Ordering::Relaxed);
         let arrived_s = watch.arrival(start, &[]).await.arrived_s;
         assert!(taken_s <= arrived_s && arrived_s <= start.elapsed().as_secs_f64(), "{arrived_s}");
+    }
+
+    /// Passes bytes both ways, but none while `is_stalled` is set.
+    async fn link(listener: TcpListener, post: SocketAddr, is_stalled: Arc<AtomicBool>) {
+        let near = listener.accept().await.unwrap().0.into_split();
+        let far = TcpStream::connect(post).await.unwrap().into_split();
+        let pass = async |mut from: OwnedReadHalf, mut to: OwnedWriteHalf| {
+            let mut bytes = [0; 4096];
+            while let Ok(count @ 1..) = from.read(&mut bytes).await {
+                while is_stalled.load(Ordering::Relaxed) {
+                    sleep(PERIOD).await;
+                }
+                to.write_all(&bytes[..count]).await.unwrap();
+            }
+        };
+        tokio::join!(pass(near.0, far.1), pass(far.0, near.1));
+    }
+
+    #[tokio::test]
+    async fn a_link_that_stalls_when_a_rescue_is_due_adds_nothing_to_its_time() {
+        let (start, is_stalled) = (Instant::now(), Arc::new(AtomicBool::new(false)));
+        let txs = [1, 2].map(|coin| TxBuilder::new([Utxo::genesis(coin)]).fee_sat(1_000).build());
+        let [(rpc, near), (_deaf, far), (post, behind), (narrow, address)] =
+            [listener().await, listener().await, listener().await, listener().await];
+        let mut tasks = JoinSet::new();
+        tasks.spawn(builder(rpc, txs[0].txid(), Arc::new(AtomicBool::new(true))));
+        tasks.spawn(serve(post, run_with_builder_at(start, near), 0));
+        tasks.spawn(link(narrow, behind, is_stalled.clone()));
+        let run = run_with_builder_at(start, far);
+        let lookout = Lookout::with_posts(&run, PERIOD, &[address], &mut tasks);
+
+        let (due, packages) = (start + Duration::from_secs(3), [&txs[..1]]);
+        let stalling = async {
+            // News of a later order shows that the post has the first.
+            lookout.watch(8, start, &[&txs[1..]]).news.recv().await.unwrap();
+            is_stalled.store(true, Ordering::Relaxed);
+        };
+        let (watch, ()) =
+            tokio::join!(biased; lookout.watch_from(7, due, due, &packages), stalling);
+        sleep(Duration::from_secs(3)).await;
+        let resumed_s = due.elapsed().as_secs_f64();
+        is_stalled.store(false, Ordering::Relaxed);
+        let arrived_s = watch.arrival(due, &[]).await.arrived_s;
+        assert!(0.0 < arrived_s && arrived_s < resumed_s, "{arrived_s}");
     }
 }
