@@ -42,6 +42,23 @@ A new machine that has seen neither the ceiling nor the backup has only its cloc
 
 The repeats go latest first, so a restore that is cut short leaves their order, and the next goes on from there. Each row goes by itself, so a million would take minutes.
 
+## When a call was made
+
+Those repeats knew only when the backup was taken, so [a node whose own stamps were ahead still ended a stand-in's later calls](bugs/fast-node-outranks-a-new-stores-merge.md). These were weighed by reading too.
+
+| Option | Verdict |
+|---|---|
+| Refuse every merge once a clock has been wrong | It loses nothing, but the operator is left to guess where the node could know. |
+| Raise all of the backup's calls | It undoes the node's truly later ones, and so can bring back a revoked state. |
+| A time beside each stamp | Eight bytes in every row and log entry, for a rare fault. |
+| A [timeline](../crates/saved/src/timeline.rs) behind the ceiling | Chosen. While stamps are ahead, each rise of the ceiling notes its span of stamps and of time. At most 64 are kept, and neighbours are joined. With a right clock it is empty and costs nothing. |
+
+If either store has a timeline, a restore reads both stores' calls and [pairs those that disagree](../crates/saved/src/merge.rs) about a transaction, a coin, a channel or a watch. It raises one side's later calls, and checks every pair against the stamps that would result. If one is wrong, or its times overlap, it imports nothing and lists the subjects. Wallets then say again what they want, and `--settled` lets the stamps decide.
+
+A call that was made while the clock was fast has no known time, since a clock that has gone back may as well be slow now. So a dispute about it is always refused.
+
+What is left: the repeats keep no time, so a second merge of the same backup can be refused. The timeline goes with the key's folder, and a member that catches up dates calls by when it applied them. A call is still dated by a wrong clock if that was not put right while the stamp was ahead. `importpackage` by itself goes by stamps.
+
 ## What it gives up
 
 Two stores that have not seen each other are ordered only by their clocks. Before, a group's calls followed any other store's, and a lone node's followed a stamp that was still ahead of its clock. Four tests held those rules. They now make the later call after the import, or beside the same key, and the two for groups check both orders of the stamps.

@@ -8,11 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-734 of 759 are fixed, and 13 are physical limits.
+735 of 759 are fixed, and 13 are physical limits.
 
 ## Open
 
-- If a node's clock was once fast, its earlier calls can end the later ones that you merge in from a store that was never restored from it. If the restore says that this node's stamps are ahead, arm and submit those again. ([Details](fast-node-outranks-a-new-stores-merge.md))
 - If you submit a slot's commitment yourself before it fires, a higher `sequence` is still acknowledged. Revoke no state that you have submitted. ([Details](early-close-frees-its-slot.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
@@ -52,7 +51,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [electrum-hides-a-waiting-broadcast](electrum-hides-a-waiting-broadcast.md) | 1 | lost data, wrong answer | fixed |
 | [emptied-saved-goes-on-acknowledging](emptied-saved-goes-on-acknowledging.md) | 1 | lost data | fixed |
 | [failed-read-leaves-a-member-a-second-copy](failed-read-leaves-a-member-a-second-copy.md) | 1 | lost data, wrong answer | fixed |
-| [fast-node-outranks-a-new-stores-merge](fast-node-outranks-a-new-stores-merge.md) | 1 | lost data | **open** |
+| [fast-node-outranks-a-new-stores-merge](fast-node-outranks-a-new-stores-merge.md) | 1 | lost data | fixed |
 | [first-restore-shuts-out-the-rest](first-restore-shuts-out-the-rest.md) | 1 | lost data | fixed |
 | [first-submission-saves-a-confirmed-twin](first-submission-saves-a-confirmed-twin.md) | 1 | lost data | fixed |
 | [group-on-old-disks-overrules-its-backup](group-on-old-disks-overrules-its-backup.md) | 1 | lost data, broken promise | fixed |

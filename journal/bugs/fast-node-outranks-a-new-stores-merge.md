@@ -1,15 +1,11 @@
 # fast-node-outranks-a-new-stores-merge
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a reading of the cure for [the other direction](one-fast-stamp-outranks-another-stores-later-calls.md)
-- **Cases:** `new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast`
-- **Tests:** none
-
-## Known issue
-
-If a node's clock was once fast, its earlier calls can end the later ones that you merge in from a store that was never restored from it. If the restore says that this node's stamps are ahead, arm and submit those again.
+- **Cases:** `new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast`, `stand_ins_calls_stay_the_later_whenever_and_wherever_the_two_are_merged`, `merge_that_a_fast_clock_leaves_open_is_refused_until_it_is_settled`
+- **Tests:** `each_call_was_made_within_its_span_however_many_there_are`, `new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast`, `merge_that_a_fast_clock_leaves_open_is_refused_until_it_is_settled`
 
 ## How it showed
 
@@ -21,6 +17,8 @@ Without the fast payment it is.
 
 For that hour all of the node's stamps are ahead, and the stand-in has met none of them. So the disarming has the higher stamp.
 
-## Why it is open
+By reading, the same happened with no word from the restore once the hour had passed, and in the other direction if the node's backup was taken after the stand-in's calls.
 
-The other direction is cured by repeating the calls that were made after the backup, whose time is known. Here that would take the time of each of the node's calls, and a stamp that is ahead does not tell it. To raise all of the backup's calls would undo the node's truly later ones. A cure needs that time beside each stamp, which changes the stored format.
+## Fix
+
+A node now notes when it gave each stamp that was ahead, and a merge compares the times of the calls whose order matters. It raises the later side above the other, or else refuses and names what is in dispute. [The design](../one-stamp.md#when-a-call-was-made) has the options, and what is left.

@@ -44,7 +44,6 @@ pub(crate) struct Storage {
     saved: SavedStore,
     identity: Arc<Identity>,
     format: Arc<Format>,
-    ceiling: Arc<Ceiling>,
     dir: Arc<DataDir>,
     /// Only a builder has one.
     height_note: Option<Arc<HeightNote>>,
@@ -91,7 +90,8 @@ impl Storage {
         // Jobs and merges write to the chain until the very end, and only that is sure to come after them all.
         std::mem::forget(dir.clone());
         let format = Arc::new(Format::check(&dir)?);
-        let identity = Arc::new(Identity::load(dir.clone(), had_records)?);
+        let ceiling = Arc::new(ceiling);
+        let identity = Arc::new(Identity::load(dir.clone(), had_records, ceiling.clone())?);
         let saved = open_saved(path, &identity, node)?;
         let records = Arc::new(Records {
             reader: saved.reader(),
@@ -110,15 +110,7 @@ impl Storage {
         let contacts = contacts.lines().filter_map(|line| line.parse().ok()).collect();
         let is_new_network = dir.recall(NEW_NETWORK_FILE).is_some();
         Ok((
-            Self {
-                readers,
-                saved,
-                identity,
-                format,
-                ceiling: Arc::new(ceiling),
-                dir,
-                height_note: None,
-            },
+            Self { readers, saved, identity, format, dir, height_note: None },
             Disk {
                 chain,
                 saved: records,
@@ -146,7 +138,7 @@ impl Storage {
             self.identity.note_records();
         }
         // An earlier release kept none.
-        self.ceiling.raise(node.highest_stamp());
+        self.identity.ceiling.raise(node.highest_stamp());
         Ok(())
     }
 
@@ -185,10 +177,10 @@ impl Storage {
     /// Starts a write, and tells the node when it is synced or has failed.
     pub(crate) fn write(&self, write: Write, node: NodeHandle) {
         let (identity, reader) = (self.identity.clone(), self.saved.reader());
-        let (format, ceiling) = (self.format.clone(), self.ceiling.clone());
+        let format = self.format.clone();
         let done = move |result: Result<(), SavedError>| {
             _ = format.raise();
-            ceiling.raise(write.ceiling);
+            identity.ceiling.raise(write.ceiling);
             identity.advance(reader.position());
             if result.is_ok() {
                 identity.note_records();
@@ -237,7 +229,7 @@ pub fn salvage(path: &Path) -> Result<Salvaged, StartError> {
     }
     let dir = Arc::new(DataDir::lock(path)?);
     Format::check(&dir)?;
-    let identity = Identity::load(dir, None)?;
+    let identity = Identity::load(dir, None, Arc::default())?;
     Ok(SavedStore::salvage(&saved, &[SALVAGE_MARK], || identity.mark(Loss::Damaged))?)
 }
 

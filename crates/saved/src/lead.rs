@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::record::Record;
-use super::stamps::{MAX_SKEW_US, Timestamp};
+use super::stamps::Timestamp;
 
 /// The stamps that a backup has taken before their time.
 #[derive(Clone, Copy, Debug)]
@@ -25,11 +25,13 @@ impl Lead {
     /// That of a backup with this `highest` stamp, if it has one. A backup from the future says nothing of when it was
     /// `taken`, so all calls follow it.
     pub fn of(highest: Timestamp, taken: Timestamp, now: Timestamp) -> Option<Self> {
-        let is_later =
-            |one: Timestamp, other: Timestamp| one.0.saturating_sub(other.0) > MAX_SKEW_US;
-        let since = if is_later(taken, now) { Timestamp(0) } else { taken };
-        (is_later(highest, taken.min(now)) && highest <= Timestamp::MAX_IMPORTED)
+        let since = if taken.is_ahead_of(now) { Timestamp(0) } else { taken };
+        (highest.is_ahead_of(taken.min(now)) && highest <= Timestamp::MAX_IMPORTED)
             .then_some(Self { since, highest })
+    }
+
+    pub(super) fn above(highest: Timestamp, since: Timestamp) -> Self {
+        Self { since, highest }
     }
 
     /// No repeat of so many records and rows gets a higher stamp. A fired record has two.
@@ -56,6 +58,10 @@ impl Lead {
 impl RepeatStamps {
     pub fn has(&self, stamp: Timestamp) -> bool {
         self.0.contains_key(&stamp)
+    }
+
+    pub fn top(&self) -> Timestamp {
+        self.0.values().next_back().copied().unwrap_or_default()
     }
 
     pub fn of(&self, stamp: Timestamp) -> Timestamp {

@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `timeline`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `shared` | The large undone ancestors, once for all records. |
@@ -60,6 +60,7 @@ mod log_requests;
 mod loss;
 mod membership;
 mod memo;
+mod merge;
 mod offer;
 mod output;
 mod outside;
@@ -90,6 +91,7 @@ mod supersede;
 mod survivors;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod transfer;
 mod trimmer;
 mod wakeups;
@@ -136,6 +138,7 @@ pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
 pub use memo::{BadClaim, BadLabel, Claim, Deadline, Label, Memo};
+pub use merge::{History, Merge, Raise};
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};
 pub use record::{PackageId, RecordKind};
@@ -151,6 +154,7 @@ use startup_index::StartupIndex;
 pub use status::LocalStatus;
 pub use status::{Builders, PackageState, PackageStatus};
 pub use storage::{StorageError, Write, WriteId};
+pub use timeline::Timeline;
 pub use transfer::{Ancestor, Export, Import};
 pub use watch::ScanContext;
 use watch::Watcher;

@@ -35,6 +35,11 @@ impl Timestamp {
         Self(clock.unix_ms * 1_000)
     }
 
+    /// Whether it is later by more than right clocks differ.
+    pub fn is_ahead_of(self, other: Self) -> bool {
+        self.0.saturating_sub(other.0) > MAX_SKEW_US
+    }
+
     pub(crate) fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }

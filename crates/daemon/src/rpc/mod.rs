@@ -51,6 +51,7 @@ use tokio::sync::Mutex;
 use tokio_util::sync::CancellationToken;
 
 pub(crate) use events::EventLog;
+pub use ferro_node::{History, Merge, Raise, Timeline, Timestamp};
 pub(crate) use identity::NodeIdentity;
 pub use methods::table::{help, method_names, parameters};
 pub use origin::Origin;

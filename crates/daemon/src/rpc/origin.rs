@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use ferro_node::{Call, GroupStatus, Lead, Node, Timestamp, restored_run};
+use ferro_node::{Call, GroupStatus, Lead, Node, Timeline, Timestamp, restored_run};
 use ferro_wire::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -39,6 +39,9 @@ pub struct Origin {
     /// What its node's clock said, in microseconds.
     #[serde(default)]
     pub clock: u64,
+    /// The spans of its stamps that were ahead of the clock, as a [`Timeline`] has them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ahead: Vec<[u64; 4]>,
 }
 
 impl Origin {
@@ -59,14 +62,31 @@ impl Origin {
         };
         let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         let (stamp, clock) = (node.highest_stamp().0, clock.as_micros() as u64);
-        Self { id, position, complete, runs, members, stamp, clock }
+        let ahead = store.ceiling.timeline(Timestamp(stamp), Timestamp(clock)).spans();
+        Self { id, position, complete, runs, members, stamp, clock, ahead }
+    }
+
+    /// Whether stamps may not give the order of this store's calls and those of another's `backup`.
+    pub fn may_misorder(&self, backup: &Self) -> bool {
+        self.id != backup.id && !(self.ahead.is_empty() && backup.ahead.is_empty())
+    }
+
+    /// When the calls of a `backup` were made. One from the future comes before all of this store's.
+    pub fn timeline_of(&self, backup: &Self) -> Timeline {
+        match Timestamp(backup.clock).is_ahead_of(Timestamp(self.clock)) {
+            true => Timeline::of(&[[0, u64::MAX, 1, 1]]),
+            false => Timeline::of(&backup.ahead),
+        }
+    }
+
+    /// Whether one of the two has had records of the other.
+    pub fn is_related(&self, other: &Self) -> bool {
+        other.reaches().any(|reach| is_named(&reach) && self.names(reach.run))
     }
 
     /// That of a backup whose stamps this store's calls have not followed, since neither has had the other's records.
     pub fn lead_of(&self, backup: &Self) -> Option<Lead> {
-        let is_shared = |reach: Reach| is_named(&reach) && self.names(reach.run);
-        (self.clock > 0 && self.id != backup.id && !backup.reaches().any(is_shared))
-            .then_some(())?;
+        (self.clock > 0 && self.id != backup.id && !self.is_related(backup)).then_some(())?;
         Lead::of(Timestamp(backup.stamp), Timestamp(backup.clock), Timestamp(self.clock))
     }
 

@@ -9,6 +9,7 @@ use ferro_store::{DataDir, Note, SavedReader};
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::Fact;
+use super::ceiling::Ceiling;
 use super::runs::Runs;
 
 const FILE: &str = "store";
@@ -26,6 +27,7 @@ pub(crate) struct Identity {
     /// How many losses have been found since the start.
     losses: AtomicU64,
     pub runs: Runs,
+    pub ceiling: Arc<Ceiling>,
     had_records: Option<Fact>,
 }
 
@@ -46,7 +48,11 @@ struct Facts {
 
 impl Identity {
     /// Reads the file. If that is damaged or has gone, it may have held a mark.
-    pub fn load(dir: Arc<DataDir>, had_records: Option<Fact>) -> io::Result<Self> {
+    pub fn load(
+        dir: Arc<DataDir>,
+        had_records: Option<Fact>,
+        ceiling: Arc<Ceiling>,
+    ) -> io::Result<Self> {
         let state = match dir.try_recall(FILE)?.and_then(|bytes| Facts::decode(&bytes).ok()) {
             Some(facts) => State { facts, note: dir.open_note(FILE).ok() },
             None => {
@@ -60,7 +66,7 @@ impl Identity {
             }
         };
         let runs = Runs::new(dir.clone());
-        Ok(Self { runs, dir, state: Mutex::new(state), losses: 0.into(), had_records })
+        Ok(Self { runs, ceiling, dir, state: Mutex::new(state), losses: 0.into(), had_records })
     }
 
     /// From now on, to lose the whole directory is to lose records. Call it before one is acknowledged.

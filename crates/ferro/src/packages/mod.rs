@@ -4,6 +4,8 @@
 //! also says whose records they are, in `store`.
 
 mod backup;
+mod lines;
+mod order;
 mod origin;
 mod restore;
 mod transfer;
@@ -30,6 +32,9 @@ pub enum Args {
         /// Add them to whatever it has. Some that were bumped or abandoned since may come back
         #[arg(long)]
         merge: bool,
+        /// Go on although a wrong clock leaves the order of some calls open. Wallets have made those again
+        #[arg(long, requires = "merge")]
+        settled: bool,
     },
 }
 
@@ -50,7 +55,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let summary = match args {
         Args::Backup(_) => runtime.block_on(backup::run(&client, file)),
-        Args::Restore { merge, .. } => runtime.block_on(restore::run(&client, file, merge)),
+        Args::Restore { merge, settled, .. } => {
+            runtime.block_on(restore::run(&client, file, merge, settled))
+        }
     };
     println!("{}", summary.with_context(|| format!("between {url} and {}", file.display()))?);
     Ok(ExitCode::SUCCESS)

@@ -1,39 +1,25 @@
 //! Gives a node the records of a backup, as many as can be read.
 
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader};
+use std::io;
 use std::iter;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use ferro_daemon::config::text_reader;
-use ferro_daemon::rpc::Origin;
+use ferro_daemon::rpc::{Origin, Raise};
 use ferro_rpc::client::Client;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
+use super::lines::{Line, lines_of};
 use super::origin::{Head, Verdict};
 use super::transfer::{DIGITS_PER_BATCH, Failures, RETRY_PAUSE, call_each, import};
-use super::{list, progress};
+use super::{list, order, progress};
 
 /// Each member must have the restore on its disk, and say so, before its group is complete.
 const COMPLETION_POLLS: usize = 15;
-/// A leader answers a call within this time.
-const CALL_PATIENCE: Duration = Duration::from_secs(1);
-
-/// An entry, or the count at the end.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Line {
-    record: Option<String>,
-    kind: String,
-    state: String,
-    entries: Option<usize>,
-}
 
 /// The records that a restore has yet to send, and what became of the others.
 #[derive(Default)]
@@ -44,6 +30,7 @@ struct Batch {
     skips_ended: bool,
     /// Whether some are not armed. Those may need an ancestor that comes before them, and the best should be first.
     is_ordered: bool,
+    raise: Option<Raise>,
     outcomes: BTreeMap<String, usize>,
     failures: Failures,
 }
@@ -55,10 +42,14 @@ struct Target {
     total: u64,
 }
 
-pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<String> {
-    let file = File::open(path)?;
-    let bar = progress(file.metadata()?.len());
-    let mut lines = BufReader::new(text_reader(bar.wrap_read(file))).split(b'\n');
+pub async fn run(
+    client: &Client,
+    path: &Path,
+    merges: bool,
+    settled: bool,
+) -> anyhow::Result<String> {
+    let bar = progress(path.metadata()?.len());
+    let mut lines = lines_of(path, &bar)?;
     let first = lines.next().transpose()?.unwrap_or_default();
     let head = Head::read(&first);
     let options = json!({"store": true, "superseded": true, "brief": true, "limit": 1});
@@ -79,10 +70,11 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
              since{caveat}"
         ));
     }
-    if let Some(backup) = head.store.as_ref().filter(|backup| store.lead_of(backup).is_some()) {
-        repeat_later_calls(client, backup).await.context("nothing was restored")?;
-    }
-    let batch = Batch { skips_ended, ..Batch::default() };
+    let backup = head.store.clone().unwrap_or_default();
+    let raise =
+        order::prepare(client, (&store, &backup), (!is_empty).then_some(path), settled).await;
+    let raise = raise.context("nothing was restored")?;
+    let batch = Batch { skips_ended, raise, ..Batch::default() };
     let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
     // What has been lost meanwhile may be some of these.
@@ -95,9 +87,6 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
     }
     if merges && !is_empty {
         summary += ". Some that were bumped or abandoned since the backup may be back";
-    }
-    if !is_empty && head.store.as_ref().is_some_and(|backup| backup.lead_of(&store).is_some()) {
-        summary += ". This node's stamps are ahead of the time, so its calls count as later than the backup's";
     }
     let is_complete = match &now.members[..] {
         _ if now.complete => true,
@@ -112,31 +101,6 @@ pub async fn run(client: &Client, path: &Path, merges: bool) -> anyhow::Result<S
         summary += ". The node may still lack records: once it has all, call its `markcomplete`";
     }
     Ok(summary)
-}
-
-/// Puts the calls that the node has taken since `backup` behind that, whose stamps are ahead of the time.
-async fn repeat_later_calls(client: &Client, backup: &Origin) -> anyhow::Result<()> {
-    #[derive(Deserialize)]
-    struct Page {
-        packages: Vec<Line>,
-        next: Option<String>,
-        #[serde(default)]
-        unreadable: Vec<String>,
-    }
-    let mut options = json!({"snapshot": true, "store": true, "behind": backup});
-    // New calls follow the backup from the first listing on. The second has those that were under way.
-    list::<IgnoredAny>(client, options.clone()).await?;
-    sleep(CALL_PATIENCE).await;
-    loop {
-        let Page { packages, next, unreadable } = list(client, options).await?;
-        let records = Vec::from_iter(packages.iter().filter_map(|line| line.record.as_deref()));
-        let mut failures = Failures::default();
-        unreadable.iter().for_each(|error| failures.note(error));
-        import(client, &records, true, &mut failures).await?;
-        ensure!(failures.count == 0, "{failures}");
-        let Some(after) = next else { return Ok(()) };
-        options = json!({"snapshot": true, "after": after});
-    }
 }
 
 async fn becomes_complete(client: &Client, options: Value) -> anyhow::Result<bool> {
@@ -156,8 +120,7 @@ async fn import_all(
 ) -> anyhow::Result<String> {
     let mut expected = None;
     for line in lines {
-        // The rest is worth having without a damaged line, and the count will not add up.
-        let line: Line = serde_json::from_slice(&line?).unwrap_or_default();
+        let line = Line::read(&line?);
         expected = line.entries.or(expected);
         batch.add(line, client).await?;
     }
@@ -174,17 +137,12 @@ async fn import_all(
     Ok(format!("Restored {count} records{details}"))
 }
 
-impl Line {
-    fn has_ended(&self) -> bool {
-        self.kind != "abandonment" && ["abandoned", "superseded"].contains(&self.state.as_str())
-    }
-}
-
 impl Batch {
     async fn add(&mut self, line: Line, client: &Client) -> anyhow::Result<()> {
+        let raised = self.raise.as_ref().and_then(|raise| raise.apply(&line.bytes()?));
         if self.skips_ended && line.has_ended() {
             self.count("ended".to_owned());
-        } else if let Some(record) = line.record {
+        } else if let Some(record) = raised.map(|it| faster_hex::hex_string(&it)).or(line.record) {
             self.is_ordered |= line.state != "armed";
             self.digits += record.len();
             self.records.push(record);

@@ -5,11 +5,12 @@ use ferro_wire::WireError;
 
 use super::armed::Armed;
 use super::codec::{Codec, VERSION};
-use super::request::WatchChange;
-use super::row::{Finding, Item, Key, Row, Stamped};
+use super::request::{Step, WatchChange};
+use super::row::{Finding, Item, Key, Removal, Row, Stamped};
 use super::slots::{Slot, SlotSet};
 use super::table::{Table, decode, missing};
 use crate::lead::RepeatStamps;
+use crate::merge::{History, Subject, Wish};
 use crate::transfer::{sealed, unsealed};
 use crate::{StorageError, Timestamp};
 
@@ -124,6 +125,40 @@ fn record_of(items: &Vec<(Stamped, Option<Finding>)>) -> Vec<u8> {
 }
 
 impl WatchChange {
+    /// Adds the calls of an import to `history`. A slot's sequences need no order.
+    pub(crate) fn tell(&self, history: &mut History) {
+        for step in &self.steps {
+            let Step::Add(Stamped(item, Some(stamp)), _) = step else { continue };
+            let wish = match item {
+                Item::Armed(armed) => {
+                    let arming = armed.open().expect("an import is checked");
+                    history.note_wanted(*stamp, arming.all_txs(), armed.funding);
+                    None
+                }
+                Item::Watch(coin, _) => Some((Subject::Watch(*coin), Wish::Keep)),
+                Item::Tombstone(removal, _) => match *removal {
+                    Removal::Watch(coin) => Some((Subject::Watch(coin), Wish::End)),
+                    Removal::Armed(txid) => Some((Subject::Tx(txid), Wish::End)),
+                    Removal::Channel(funding) => Some((Subject::Channel(funding), Wish::End)),
+                    Removal::Claims(..) => None,
+                },
+                Item::HandOver(_) => None,
+            };
+            history.note(*stamp, wish);
+        }
+    }
+
+    /// The bytes of an import with those of its stamps changed that are among `stamps`, if there are any.
+    pub(crate) fn export_with(self, stamps: &RepeatStamps) -> Option<Vec<u8>> {
+        let (mut items, mut is_changed) = (Vec::new(), false);
+        for step in self.steps {
+            let Step::Add(Stamped(item, stamp), finding) = step else { continue };
+            is_changed |= stamp.is_some_and(|stamp| stamps.has(stamp));
+            items.push((Stamped(item, stamp.map(|it| stamps.of(it))), finding.map(|it| *it)));
+        }
+        is_changed.then(|| record_of(&items))
+    }
+
     /// `None` if these are not the bytes of a [`WatchExport`].
     pub fn import(bytes: &[u8]) -> Option<Result<Self, WireError>> {
         bytes.starts_with(&START).then(|| {

@@ -57,7 +57,7 @@ pub(super) const METHODS: &[Method] = &[
         )],
         result: "`{packages: [{id, stamp, account?, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height, goal}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
-                 total, unreadable?, store?: {id, position, complete, runs?, members?, stamp, clock}}`. `id` is the same on every \
+                 total, unreadable?, store?: {id, position, complete, runs?, members?, stamp, clock, ahead?}}`. `id` is the same on every \
                  node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `watches` or \
                  `removals`. \
                  `state` is as in `getpackagestatus`, or `abandoned` or `superseded`. `feerate` is \
