@@ -9,6 +9,7 @@ use ferro_chain::{
 };
 use ferro_pool::{Limits, Options, Pool};
 use ferro_wire::Message;
+use ferro_wire::peers::PeerMessage;
 
 use crate::choices::Choices;
 use crate::wallet::Wallet;
@@ -24,7 +25,10 @@ pub(crate) fn message(bytes: &[u8]) {
     let mut encoded = Vec::new();
     message.encode(&mut encoded);
     let was_plain = bytes[0] < 0x80;
-    assert!(!was_plain || encoded == bytes, "{message:?}");
+    // A greeting's further bytes are for later releases.
+    let is_greeting = matches!(message, Message::Peer(PeerMessage::Hello(_)));
+    let read = if is_greeting { &bytes[..encoded.len().min(bytes.len())] } else { bytes };
+    assert!(!was_plain || encoded == read, "{message:?}");
     assert_eq!(message.encoded_len(), encoded.len());
     let mut compact = Vec::new();
     message.encode_compact(&mut compact);

@@ -19,7 +19,7 @@ pub use network::cost::{Cost, cost_of};
 /// Runs one input.
 pub type Target = fn(&[u8]);
 
-const TARGETS: [(&str, Target); 17] = [
+const TARGETS: [(&str, Target); 18] = [
     ("wire", encodings::message),
     ("transaction", encodings::transaction),
     ("block", encodings::block),
@@ -33,6 +33,7 @@ const TARGETS: [(&str, Target); 17] = [
     ("feeds", network::feeds::run),
     ("oddities", network::oddities::run),
     ("watches", network::watches::run),
+    ("accounts", network::accounts::run),
     ("backups", network::backups::run),
     ("group_entries", network::group_entries::run),
     ("group_log", group_log::run),

@@ -121,6 +121,6 @@ impl World {
         let is_payment = matches!(&call, Call::Submit(it) if !it.by_courier && it.txs.len() == 1);
         self.hosts[index].payments.extend(is_payment.then_some(id));
         self.hosts[index].calls.insert(id, txids);
-        self.feed(index, Input::Call(id, call));
+        self.feed(index, Input::Call(id, self.caller.signed(call)));
     }
 }

@@ -17,6 +17,11 @@ const TICK: Duration = Duration::from_millis(50);
 const HEAD_BYTES: usize = 28;
 
 pub(crate) fn run(input: &[u8]) {
+    play_in_group(input, |_, _| {});
+}
+
+/// `prepare` comes before each action.
+pub(super) fn play_in_group(input: &[u8], prepare: impl Fn(&mut World, &mut Choices)) {
     let mut choices = Choices(input);
     // So short a log soon has a member that was away refilled.
     let limits = LogLimits { compaction_entries: 2, absent_bytes: 0, ..LogLimits::default() };
@@ -28,6 +33,7 @@ pub(crate) fn run(input: &[u8]) {
         if choices.is_spent() {
             break;
         }
+        prepare(&mut world, &mut choices);
         let index = choices.below(HOSTS);
         match choices.below(16) {
             0..5 => world.call(index, &mut choices),

@@ -5,6 +5,7 @@
 //! traffic takes the nodes deep into each protocol, where the fuzzer can then change a message or
 //! put in one of its own.
 
+pub(crate) mod accounts;
 pub(crate) mod backups;
 mod bulk;
 mod clients;
@@ -28,6 +29,7 @@ use ferro_wire::{Clock, Moment};
 
 use crate::choices::Choices;
 use crate::wallet::Wallet;
+use accounts::Caller;
 use host::Host;
 use links::{End, Link};
 
@@ -83,6 +85,7 @@ struct World {
     wallet: Wallet,
     /// Every block that a client was given or that the third builder made.
     blocks: Vec<Arc<Block>>,
+    caller: Caller,
     calls_made: u64,
     /// The packages that a node said were waiting, and that its pool would take.
     acceptable: BTreeSet<(usize, Txid)>,
@@ -105,6 +108,7 @@ impl World {
             links,
             wallet,
             blocks,
+            caller: Caller::default(),
             calls_made: 0,
             acceptable: BTreeSet::new(),
         };

@@ -24,8 +24,8 @@ impl World {
         let txs = self.wallet.package(choices);
         let coins = Vec::from_iter(txs.iter().flat_map(Tx::outpoints));
         let call = match choices.below(8) {
-            0 | 1 => Call::Watch(WatchChange::watch(coins)),
-            2 => Call::Watch(WatchChange::unwatch(coins)),
+            0 | 1 => self.caller.watching(WatchChange::watch(coins)),
+            2 => self.caller.watching(WatchChange::unwatch(coins)),
             3 | 4 => {
                 let txs = Vec::from_iter(txs.into_iter().skip(choices.below(2)));
                 let rungs = choices.flag().then(|| self.wallet.rungs(&txs, choices));
