@@ -4,6 +4,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Seen, and not traced
 
+- A member whose `saved/` is emptied is refilled in 0.2 s, but in two groups of six it took over 2.5 s, and 7.1 s where that was timed. That is the leader's patience with a stalled transfer.
 - Without a courier, the hostile benchmark's worst p99 was 0.89, 1.25 and 0.38 s, against 0.56, 0.50 and 0.58 s at 5c6418f6. Both slow runs were in the class with one honest peer. [The runs](runs/cost-of-fixes.md) have the rest.
 - After 3,000 firings, outbid justices took 7 s to climb, against 2 to 3 s. That compared a debug build with a release build.
 - Five times a builder lacked an abandoned transaction after a reorganization. Once a lighter witness did not reach a builder by gossip alone.

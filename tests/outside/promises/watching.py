@@ -49,7 +49,7 @@ class Watchers(Wallets):
 
     def publish(self, cheat):
         """Through some node's pool, or now and then straight into a block."""
-        self.cheated.append(cheat.coins[0])
+        self.cheated.append(cheat)
         if self.rng.random() < 0.97:
             self.package(self.node(True), cheat)
         else:
@@ -129,15 +129,20 @@ class Watchers(Wallets):
             self.read_spends(server, name, None)
 
     def read_spends(self, n, name, cursor):
-        frame = [("getbestblockhash",), ("gettxspendingprevout", [outpoint(coin) for coin in self.cheated[-40:] or [self.coin()]])]
+        """`gettxspendingprevout` also shows a saved spend that is not pooled yet, as after a start. So each cheat's entry is read too."""
+        cheats = self.cheated[-40:]
+        frame = [("getbestblockhash",), ("gettxspendingprevout", [outpoint(coin) for coin in [cheat.coins[0] for cheat in cheats] or [self.coin()]])]
         while True:
             t = self.log.now()
-            results = self.net.clients[n].batch([*frame, ("listspends", cursor, {"limit": PAGE}), *frame])
+            calls = [*(("getmempoolentry", cheat.txid) for cheat in cheats), *frame, ("listspends", cursor, {"limit": PAGE}), *frame]
+            results = self.net.clients[n].batch(calls)
+            entries, results = results[: len(cheats)], results[len(cheats) :]
+            unpooled = [None, *(cheat.txid for cheat, entry in zip(cheats, entries, strict=True) if getattr(entry, "code", None) == -5)]
             if failed(page := results[2]):
                 self.log.write("no-spends", t, n=n, code=page.code, detail=page.message)
                 return cursor
             is_still = not failed(*results) and results[0] == results[3]
-            pooled = [spend_row(spend) for spend in results[1] if "spendingtxid" in spend and spend in results[4]] if is_still else []
+            pooled = [spend_row(spend) for spend in results[1] if spend.get("spendingtxid") not in unpooled and spend in results[4]] if is_still else []
             self.log.write(
                 "spends",
                 t,
