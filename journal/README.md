@@ -228,6 +228,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 |---|---|
 | [Layout](layout.md) | The lab has its own folder and feature, defence switches keep their names, and host names stay outside the node. |
 | [Words](words.md) | The code uses the field's words. Its table translates those of earlier entries. |
+| [Cases by feature](cases-by-feature.md) | pytest runs each black-box case in a process of its own, from a folder for its feature. |
 
 ## Investigations
 

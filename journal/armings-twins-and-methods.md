@@ -12,7 +12,7 @@ In every history a remainder may now hold only what the model has found to be le
 
 **`twins_offer_the_same`** gives two relays the same calls and blocks. One restarts, misses blocks, loses power during calls, gets calls again and is restored. Neither is asked for a status. A history ends early if their pools differ so that only one can take a call or fire a record.
 
-**`tests/outside/bugs/method_cases.py`** runs 26 uses of 17 methods on a real lone node. It reads the method table from `help`, and fails for a changing method that it does not know. It cuts the power at each reply, fails each write, sync and read, flips a bit in each record, and restores three backups in every order, twice. `resumegroup` needs a group, and is left out.
+**`tests/outside/cases/disks/test_methods.py`** runs 26 uses of 17 methods on a real lone node. It reads the method table from `help`, and fails for a changing method that it does not know. It cuts the power at each reply, fails each write, sync and read, flips a bit in each record, and restores three backups in every order, twice. `resumegroup` needs a group, and is left out.
 
 ## Runs
 

@@ -33,7 +33,7 @@ The snapshot is an option of `listpackages`, and not a method of its own, becaus
 
 ## Measured
 
-`tests/outside/bugs/large_backup.py`, with 900,000 channels: a release build without a renewed profile, and the node, the command and three wallets on four cores of a busy machine.
+`tests/outside/models/large_backup.py`, with 900,000 channels: a release build without a renewed profile, and the node, the command and three wallets on four cores of a busy machine.
 
 | Where the files were | Bumps a second | Backup, s | Restore, s | Channels lost |
 |---|--:|--:|--:|--:|

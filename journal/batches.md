@@ -23,7 +23,7 @@ The line orders calls that name the same txid or coin. A reading of it found fou
 
 ## The test
 
-`tests/outside/bugs/batch_model.py` writes a story of 14 calls on two channels from a seed. One network gets it call by call, and its twin in batches. The answers and the records must be the same.
+`tests/outside/models/batch_model.py` writes a story of 14 calls on two channels from a seed. One network gets it call by call, and its twin in batches. The answers and the records must be the same.
 
 The first version compared only the ends, and reported differences that were no bugs. A firing, a climb or a builder's answer comes between two calls whenever it happens to, also if they are sent singly. We considered firing before each call is decided. That would not have been enough, since a group's climb takes a roll call and a commit. So the builder is made deaf, and the twin's batch ends where the first network has acted by itself on the same channel. That alone would hide the races with a firing, where one bug was. So each story is also sent as one batch, in which no answer may be unclear, and the last word on each channel must stand.
 

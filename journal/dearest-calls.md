@@ -4,7 +4,7 @@ Under a cap of 4 GiB a node should stay up, and acknowledge a rescue within a se
 
 ## Method
 
-`tests/outside/bugs/dearest_calls.py` starts a builder and a relay, and caps the relay at 4 GiB (`RLIMIT_DATA`). The relay has a block of 260,000 payments, over 100,000 pooled, 20,000 records and 100,000 watched outputs. Each input is the dearest that a reading of the code found, and not a proven maximum. Each caller connects, sends, reads the whole reply and starts again. Meanwhile `submitpackage` of a new parent and child is sent four times a second, with the operator's password: for 1 s beside one caller, and 3 s beside 1,000. "Rescue" is the slowest acknowledgement. "MB" is the peak resident memory, and its rise in that row. "Ends" counts connections that ended.
+`tests/outside/models/dearest_calls.py` starts a builder and a relay, and caps the relay at 4 GiB (`RLIMIT_DATA`). The relay has a block of 260,000 payments, over 100,000 pooled, 20,000 records and 100,000 watched outputs. Each input is the dearest that a reading of the code found, and not a proven maximum. Each caller connects, sends, reads the whole reply and starts again. Meanwhile `submitpackage` of a new parent and child is sent four times a second, with the operator's password: for 1 s beside one caller, and 3 s beside 1,000. "Rescue" is the slowest acknowledgement. "MB" is the peak resident memory, and its rise in that row. "Ends" counts connections that ended.
 
 Each table is one run, on three cores of a shared machine, with the crowd on one of them. Read it with these limits:
 

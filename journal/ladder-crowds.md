@@ -38,7 +38,7 @@ A second reading of three changed checks found two bugs. `is_behind_fellows` was
 
 ## Through a gateway
 
-`tests/outside/bugs/group_ladder_cases.py` has the cases of fights, locks, deadlines and wide pins on real processes. All five pass, and fail at 5c6418f6. The case of 4,200 refused packages has no such form.
+`tests/outside/cases/ladders/test_groups.py` has the cases of fights, locks, deadlines and wide pins on real processes. All five pass, and fail at 5c6418f6. The case of 4,200 refused packages has no such form.
 
 ## Two failures that were the model's
 

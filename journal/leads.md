@@ -19,6 +19,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
   - In 700014 and 701446 the audit misses a remainder that was buried as soon as it was saved.
   - In 700096 a confirmed ladder does not note a beaten ancestor of one of its dead rungs.
   - In 700365 a ladder with no acceptable rung shows one whose parent is missing, and its `asked` is false.
+- Two checks outside CI no longer get through their set-up, in either layout of the cases. `a_payment_on_an_island_leaves_after_a_restart` finds its payment off the island after a second, and `large_backup.py` waits in vain for its emptied builder.
 
 ## Read only
 
@@ -39,7 +40,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - [Builders that are all full](full-builders.md#when-all-are-full) do not drain among 12,000 simulated nodes, nor did three real ones in one run of seven.
 - A restarted builder takes [18 s to get 9,600 couriers back](crowded-builder.md).
 - `one-honest-peer` is [slower with the feed](feed.md), and so is a cut with several builders on each side.
-- `delivery_cases.py` fails seeds 9101 (`ordinary`) and 9111 (`island`) as `no-climb`. Only a side member is refused there, which the specification now allows, so the judge is out of date.
+- `delivery_model.py` fails seeds 9101 (`ordinary`) and 9111 (`island`) as `no-climb`. Only a side member is refused there, which the specification now allows, so the judge is out of date.
 - Instrumented for a profile, `ferro bench-saved --group` ended with error -20 in three runs of three. A release build passed its one run.
 
 ## Open after the run of 7,404 nodes

@@ -4,7 +4,7 @@
 
 At 070efa2 a bump ended the whole of the record that it double-spent. With default settings and no fault, that lost a sibling, another
 channel's commitment, and the child of a parent that was replaced and then confirmed after all. A ladder's top rung ended a package even if it
-was never shown. A repeat lost the ancestors that had confirmed since. Five cases in `tests/outside/acceptance/wrong_cases.py` show these.
+was never shown. A repeat lost the ancestors that had confirmed since. Five cases in `tests/outside/cases/records/test_bumps.py` show these.
 
 The model had found none of them, because it knew records and not transactions: it was told the same rule as the node.
 

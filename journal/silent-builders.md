@@ -4,9 +4,9 @@
 
 **The problem.** A builder whose network had filled [stayed down](bugs/slow-builders-do-not-recover.md) after the cause had gone, and others followed. Each node's retries were within its budgets, but those are far above what a quiet node sends.
 
-[`stress_model.py`](../tests/outside/bugs/stress_model.py) shows it with 3 builders and 40 relays under a steady load. Each builder gets 1.5 times the packets that it needs, with a queue of 2 s. For 15 s one gets half of what it needs.
+[`stress_model.py`](../tests/outside/models/stress_model.py) shows it with 3 builders and 40 relays under a steady load. Each builder gets 1.5 times the packets that it needs, with a queue of 2 s. For 15 s one gets half of what it needs.
 
-    unshare -n python3 tests/outside/bugs/stress_model.py --relays 40 --queue 2 --room 1.5 --narrow 3 --fault squeeze:15
+    unshare -n python3 tests/outside/models/stress_model.py --relays 40 --queue 2 --room 1.5 --narrow 3 --fault squeeze:15
 
 ## What changed
 

@@ -4,7 +4,7 @@
 
 Only P2WPKH, P2WSH and P2A could be spent, and a payment to anything else was taken without a word. A wallet whose change is Taproot, as those of
 LND and Core Lightning are, burnt it with its first anchor child. `maxburnamount` knew only `OP_RETURN`, and `submitladder` did not have it.
-Two cases in `tests/outside/acceptance` showed both.
+Two cases in `tests/outside` showed both.
 
 ## Options
 

@@ -59,7 +59,7 @@ A review of 5c6418f6 listed failures that were never traced, notes that stood in
 | a remainder's receipts are not judged | needs a feature | Run: a conflicted record answers for its remainder, so no call shows the remainder's receipts. Its listed state is now judged. |
 | builder-refuses-itself | fixed | [Fixed earlier](bugs/builder-refuses-itself.md). |
 | the late ladder of `island` 35019 | not reproduced | Two runs of that seed held every promise. A seed does not repeat a run exactly, and the first history is gone. |
-| four seeds of 400 of `delivery_cases.py` | open | The first four were not replayed. Of 400 new histories under a stricter judge, [five failed](bugs/carried-refusals-stay-incomplete.md): four for missing refusals, and one for an old reason, which did not repeat and was not traced. |
+| four seeds of 400 of `delivery_model.py` | open | The first four were not replayed. Of 400 new histories under a stricter judge, [five failed](bugs/carried-refusals-stay-incomplete.md): four for missing refusals, and one for an old reason, which did not repeat and was not traced. |
 | many-freed-coins-return-late | not reproduced | In virtual time, with 1,024 coins freed, losers crossed two links in 1.25 s among 8,000 transactions and 1.75 s among 400,000, three times each. The warning is gone. |
 | undone-chains-delay-records | not reproduced | One run of a release build on four cores, with 200 chains and three undone blocks: 0.7 s after the first block, and 9.2 s after the second. That is barely within the promise, and more chains were not tried. |
 | waiting-records-take-an-hour | not tried | Only read. Waiting records beyond 16 MiB still take turns at the builders. |

@@ -21,6 +21,6 @@ That byte has room for eight features. Later ones go after the last field, which
 
 ## What was checked
 
-`tests/outside/bugs/upgrade_cases.py` runs f7429a71 beside the new program, so it needs `FERRO_LAST` and is not in CI. Old and new refuse each other in both directions with no ban, and link once both are new. A group whose builder was upgraded first, and then its members one by one, failed none of the calls that a wallet made every 50 ms, and the builder got them all.
+`tests/outside/cases/upgrades/test_releases.py` runs f7429a71 beside the new program, so it needs `FERRO_LAST` and is not in CI. Old and new refuse each other in both directions with no ban, and link once both are new. A group whose builder was upgraded first, and then its members one by one, failed none of the calls that a wallet made every 50 ms, and the builder got them all.
 
 **Cost.** Between the builders' upgrade and its own, a node is cut off. It saves what it is given, but delivers none of it.

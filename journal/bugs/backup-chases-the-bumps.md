@@ -9,7 +9,7 @@
 
 ## How it showed
 
-`tests/outside/bugs/large_backup.py` at be554db. After 27 minutes and 16.5 million bumps, the draft had 2.4 million records in 3.1 GB, and grew by about 400 a second. [An earlier build](../runs/disk.md#a-backup-of-900000-channels) had taken 395 s for 971,792 records, under less than half that rate of bumps.
+`tests/outside/models/large_backup.py` at be554db. After 27 minutes and 16.5 million bumps, the draft had 2.4 million records in 3.1 GB, and grew by about 400 a second. [An earlier build](../runs/disk.md#a-backup-of-900000-channels) had taken 395 s for 971,792 records, under less than half that rate of bumps.
 The wallets were then paused. It ended six minutes later with 3.0 million records, and a restore had every channel. With 100,000 channels and 6,000 bumps a second, be554db took 9 s and restored them all.
 
 ## Cause

@@ -10,7 +10,7 @@
 ## How it showed
 
 After a bump and a restart, a sibling or another channel's commitment was no longer offered. So was a child whose replaced parent confirmed after all, and a package that only a ladder's unshown rung double-spent.
-The first four cases of [`wrong_cases.py`](../../tests/outside/acceptance/wrong_cases.py) show it.
+The first four cases of [`test_bumps.py`](../../tests/outside/cases/records/test_bumps.py) show it.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 - **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** `delivery_cases.py`, once it judged the refusals that come through carriers
+- **Found by:** `delivery_model.py`, once it judged the refusals that come through carriers
 - **Cases:** `every_builders_refusal_for_fee_comes_through_carriers`
 - **Tests:** none
 

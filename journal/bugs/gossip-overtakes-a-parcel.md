@@ -9,7 +9,7 @@
 
 ## How it showed
 
-`delivery_cases.py --seeds 35009 35009 ordinary` failed in five runs of seven. A package had two children, and one outbid a pin only with the other's fee. Every builder would have taken it, and all three ended with only the paying child.
+`delivery_model.py --seeds 35009 35009 ordinary` failed in five runs of seven. A package had two children, and one outbid a pin only with the other's fee. Every builder would have taken it, and all three ended with only the paying child.
 
 ## Cause
 

@@ -3,14 +3,14 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** a random history of `delivery_cases.py`
+- **Found by:** a random history of `delivery_model.py`
 - **Cases:** none
 - **Tests:** `a_parent_that_fits_a_full_pool_gets_in_although_its_child_does_not`, `a_full_pool_takes_as_much_of_a_chunk_as_fits`
 
 ## How it showed
 
 Gossip offers a payment together with the child that pays for it. A full pool that had room for the payment, but would have had to evict better ones for both, took neither.
-`delivery_cases.py --seeds 7006 7006 courier_off` found it.
+`delivery_model.py --seeds 7006 7006 courier_off` found it.
 
 ## Cause
 

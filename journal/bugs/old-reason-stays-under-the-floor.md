@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
-- **Found by:** `delivery_cases.py`, in 4 of 400 new histories
+- **Found by:** `delivery_model.py`, in 4 of 400 new histories
 - **Cases:** `refusal_of_an_old_tip_stays_under_the_floor`
 - **Tests:** `refusal_of_an_old_tip_stays_under_the_floor`
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
-- **Found by:** `delivery_cases.py`, whose judge had been given an excuse for it
+- **Found by:** `delivery_model.py`, whose judge had been given an excuse for it
 - **Cases:** none
 - **Tests:** `a_pin_in_its_own_pool_keeps_no_ladder_from_the_rung_that_the_builders_ask_for`
 

@@ -9,7 +9,7 @@
 
 ## How it showed
 
-A child was repeated after its large parent had confirmed. After a reorganization and a lost chain it waited for good. `repeat_keeps_the_saved_parent` in [`wrong_cases.py`](../../tests/outside/acceptance/wrong_cases.py) shows it.
+A child was repeated after its large parent had confirmed. After a reorganization and a lost chain it waited for good. `repeat_keeps_the_saved_parent` in [`test_bumps.py`](../../tests/outside/cases/records/test_bumps.py) shows it.
 
 ## Cause
 

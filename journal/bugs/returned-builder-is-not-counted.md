@@ -9,7 +9,7 @@
 
 ## How it showed
 
-`delivery_cases.py --seeds 35018 35018 ordinary` failed in every run. A builder had been cut off for 14 s. For 25 s after it was back, the status of a confirmed package left it out of `holding`.
+`delivery_model.py --seeds 35018 35018 ordinary` failed in every run. A builder had been cut off for 14 s. For 25 s after it was back, the status of a confirmed package left it out of `holding`.
 
 ## Cause
 

@@ -3,7 +3,7 @@
 - **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
-- **Found by:** the independent attempt to break the fixes of delivery, and seed 7313 of `delivery_cases.py`
+- **Found by:** the independent attempt to break the fixes of delivery, and seed 7313 of `delivery_model.py`
 - **Cases:** `ladder_climbs_when_every_builder_refuses_its_side_member_for_fee`
 - **Tests:** `a_rival_of_a_side_member_is_outbid_by_the_cheapest_rung_that_can_or_not_at_all`
 

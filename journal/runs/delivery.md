@@ -4,7 +4,7 @@ All on one busy machine, with three cores for the real processes. No run was dro
 
 ## Random histories
 
-    FERRO=target/release/ferro python3 tests/outside/bugs/delivery_cases.py --seeds 35001 35100
+    FERRO=target/release/ferro python3 tests/outside/models/delivery_model.py --seeds 35001 35100
 
 Nothing was ignored. Each seed is played in four kinds of network.
 
@@ -36,7 +36,7 @@ That seed was replayed up to step 69, only to trace it. It depends on timing, an
 One whole replay of each failed at be554db (at step 79) and at 96c7375, and passed at 33d1d67.
 
 Some replays, two of them at be554db, complained of packages that their own nodes held and the relays on the way lacked. Those were not traced one by one. The bug's second case has the same symptom.
-Its two cases are expected to fail, so `delivery_cases.py` with no arguments now exits with 1.
+Its two cases are expected to fail, so `delivery_model.py` with no arguments now exits with 1.
 
 ## Simulated faults at the full rate
 

@@ -4,14 +4,14 @@ A model review, made apart from the store, made these runs, with release builds 
 
 ## Power cuts
 
-    SEED=9001 CUTS=500 python3 tests/outside/bugs/disk_cases.py power_cuts
+    SEED=9001 CUTS=500 python3 tests/outside/play.py power_cuts_at_any_point_lose_nothing
 
 **None of 10,000 cuts lost anything**, and a quarter of them were followed by a second during the recovery. Seeds 9001 to 9010 ran on a draft of d9a6b1d with the same store, and 9011 to 9020 on 2683549 before its last rebase.
 Both have the sealed log.
 
 ## A backup of 900,000 channels
 
-    tests/outside/bugs/large_backup.py
+    tests/outside/models/large_backup.py
 
 One run, on that draft of d9a6b1d. Three wallets bumped as fast as the node would answer, 1,891,350 times during the backup. That took 395 s, and wrote 971,792 records in 1.3 GB.
 An empty node restored them in 73 s, and was killed and started again. **It had an open record for each of the 900,000 channels.**

@@ -18,7 +18,7 @@ Seeds 9201 to 9208 ran `mixed`, `gossip`, `scarce`, `group`, `watching`, `island
 
 ## Random deliveries
 
-    python3 tests/outside/bugs/delivery_cases.py --seeds 9101 9112
+    python3 tests/outside/models/delivery_model.py --seeds 9101 9112
 
 Of 48 histories, 45 passed.
 

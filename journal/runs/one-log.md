@@ -151,7 +151,7 @@ Each had 60 s, but seeds 6001, 6002, 8001 and 8002 had 40. Eight earlier starts 
 
 ## Random histories of delivery
 
-    python3 -B tests/outside/bugs/delivery_cases.py --seeds FIRST LAST
+    python3 -B tests/outside/models/delivery_model.py --seeds FIRST LAST
 
 | Commit | Seeds, in each of four kinds of network | Failed |
 |---|---|---|

@@ -170,7 +170,7 @@ Each had 60 s, but 12021 had 30 and 12022 had 45. The pass from seed 11100 was s
 
 | Check | Commit | Seeds | Failed |
 |---|---|---|---|
-| `delivery_cases.py`, in each of four kinds of network | 40fa75e | 11001 to 11005, and `courier_off` 9112 | **2 of 21**, both the case's own |
+| `delivery_model.py`, in each of four kinds of network | 40fa75e | 11001 to 11005, and `courier_off` 9112 | **2 of 21**, both the case's own |
 | | 40fa75e | The 40 fixed ones | none |
 | | d2b585a | 15001 to 15100 | **3 of 400.** `courier_off` 15067 had no quote from behind a builder. 15012 and 15046 were the case's own, and pass now |
 | Power cuts | 43a7c9d | 11 to 18, in 12 histories | **5**, all the case's own |
@@ -217,4 +217,4 @@ These were read, and not run.
 | `faults --jobs 8` | About 60 runs, and 30 minutes on twelve cores, of which judging `cut-off` takes five. With one core for each job, runs are late for lack of CPU |
 | `power-cuts` | 11 core-minutes |
 | `simulator` | 140 core-minutes for both scenarios |
-| 100 seeds of `delivery_cases.py` in each kind | 27 core-minutes |
+| 100 seeds of `delivery_model.py` in each kind | 27 core-minutes |

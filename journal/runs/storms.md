@@ -370,7 +370,7 @@ All that ended passed, so none was compared with 070efa2. Each cell has the wors
 
 `hostile-junk` is listed as failing on 1,000 nodes, for [a builder's downlink](../bugs/flood-fills-a-builder-s-downlink.md). 070efa2 does not have that storm.
 
-`delivery_cases.py --seeds 8401 8500` passed 100 histories in `ordinary`, 99 in `scarce`, 99 in `courier_off` and 98 in `island`. All four failures were [one bug](../bugs/old-reason-stays-under-the-floor.md), since fixed.
+`delivery_model.py --seeds 8401 8500` passed 100 histories in `ordinary`, 99 in `scarce`, 99 in `courier_off` and 98 in `island`. All four failures were [one bug](../bugs/old-reason-stays-under-the-floor.md), since fixed.
 Three of them were played three times more, and failed 8 times of 9, and 5 of 9 at c6894f14. The 400 were not run again after the fix.
 
 ## After the fixes to delivery

@@ -3,7 +3,6 @@ import os
 import re
 import signal
 import subprocess
-import sys
 import tempfile
 from collections.abc import Sequence
 from contextlib import suppress
@@ -19,10 +18,9 @@ class Isolation:
         allowed = subprocess.run([*NAMESPACE, "true"], capture_output=True, check=False).returncode == 0
         self.prefix = NAMESPACE if allowed else []
 
-    def verdict(self, file: str | Path, case: str, wrapper: Sequence[str] = ()) -> str:
+    def verdict(self, player: Sequence[str], case: str) -> str:
         """The case's line, which begins with `ok`, `FAILED` or `UNPROVEN`."""
-        output = output_of([*wrapper, *self.prefix, sys.executable, "-B", str(file), case])
-        # A file runs every case whose name contains the word, so pick ours.
+        output = output_of([*player, case])
         line = re.search(rf"^(ok|FAILED|UNPROVEN) {case}(:.*)?$", output, re.MULTILINE)
         return line[0] if line else f"UNPROVEN {case}: no verdict. {output.strip()[-200:]}"
 

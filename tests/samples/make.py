@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 HERE = Path(__file__).resolve().parent
-sys.path.insert(0, str(HERE.parent / "outside" / "acceptance"))
+sys.path.insert(0, str(HERE.parent / "outside" / "steps"))
 from ferro import FAUCET_ADDRESS, Gateway, Network, Node, RpcError, Tx, coin, until  # noqa: E402
 
 BANNED = "203.0.113.0/24"

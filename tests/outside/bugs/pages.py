@@ -13,7 +13,7 @@ Bug = namedtuple("Bug", "name state is_open rank kinds cases tests known_issue")
 
 def case_files():
     """The file of each black-box case, by its name."""
-    return {name: file for file in HERE.glob("*_cases.py") for name in re.findall(r"^def (\w+)\(", file.read_text(), re.M)}
+    return {name: file for file in HERE.parent.glob("cases/*/test_*.py") for name in re.findall(r"^@.*\ndef (\w+)\(", file.read_text(), re.M)}
 
 
 def read_bug(page):

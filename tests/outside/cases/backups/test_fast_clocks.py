@@ -1,0 +1,129 @@
+"""A clock was once fast, and has long been right. Its stamps are still ahead when two stores meet."""
+from ferro import Tx, coin
+from forks import restart
+from harness import Net, need, promise
+from storage import arm, channel, done, packages, pair, point, start_group, state
+from verdicts import case
+
+
+def justice_after_a_stand_in(once_ahead_s: int) -> str | int | None:
+    with Net(relays=2) as (builder, relay, stand_in):
+        pair(builder, relay)
+        (_, justice), own, other = channel(1), builder.dir / "own", builder.dir / "other"
+        restart([relay], once_ahead_s).accept(Tx([coin(9)], 2_000))
+        restart([relay], 0)
+        done(packages(relay, "backup", own))
+        [relay.accept(Tx([coin(k)], 2_000)) for k in range(10, 15)]
+        relay.abandonarmed(point(1))
+        relay.stop()
+        done(packages(stand_in.start(addnode=[builder]).reaches(1), "restore", own))
+        arm(stand_in, justice, 1)
+        done(packages(stand_in, "backup", other))
+        done(packages(relay.again().reaches(1), "restore", other, "--merge"))
+        return state(relay, justice)
+
+
+@case
+def stand_ins_arming_outlasts_the_merge_although_a_clock_was_once_fast() -> None:
+    need((got := justice_after_a_stand_in(0)) == "armed", f"control: {got}")
+    promise((got := justice_after_a_stand_in(3_600)) == "armed", f"the justice that the stand-in acknowledged is {got}")
+
+
+def justice_after_a_new_machine(once_ahead_s: int) -> str | int | None:
+    with Net(relays=1) as (builder, relay):
+        pair(builder, relay)
+        (_, justice), file = channel(1), builder.dir / "backup"
+        restart([relay], once_ahead_s).accept(Tx([coin(9)], 2_000))
+        restart([relay], 0).abandonarmed(point(1))
+        done(packages(relay, "backup", file))
+        relay.replace_disk()
+        arm(relay.again().reaches(1), justice, 1)
+        done(packages(relay, "restore", file, "--merge"))
+        return state(relay, justice)
+
+
+@case
+def arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast() -> None:
+    need((got := justice_after_a_new_machine(0)) == "armed", f"control: {got}")
+    promise((got := justice_after_a_new_machine(3_600)) == "armed", f"the acknowledged justice is {got}")
+
+
+@case
+def arming_at_a_new_group_outlasts_the_restore_of_a_backup_from_the_future() -> None:
+    with Net(relays=4) as (builder, relay, *members):
+        pair(builder, relay)
+        (_, justice), file = channel(1), builder.dir / "backup"
+        restart([relay], 3_600).abandonarmed(point(1))
+        done(packages(relay, "backup", file))
+        relay.stop()
+        start_group(builder, members)
+        arm(gateway := restart(members, 0), justice, 1)
+        done(packages(gateway, "restore", file, "--merge"))
+        promise((got := state(gateway, justice)) == "armed", f"the acknowledged justice is {got}")
+
+
+def justice_of_a_store_that_was_never_restored(once_ahead_s: int) -> str | int | None:
+    with Net(relays=2) as (builder, relay, stand_in):
+        pair(builder, relay)
+        (_, justice), file = channel(1), builder.dir / "backup"
+        restart([relay], once_ahead_s).accept(Tx([coin(9)], 2_000))
+        restart([relay], 0).abandonarmed(point(1))
+        relay.stop()
+        arm(stand_in.start(addnode=[builder]).reaches(1), justice, 1)
+        done(packages(stand_in, "backup", file))
+        done(packages(relay.again().reaches(1), "restore", file, "--merge"))
+        return state(relay, justice)
+
+
+@case
+def new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast() -> None:
+    need((got := justice_of_a_store_that_was_never_restored(0)) == "armed", f"control: {got}")
+    promise((got := justice_of_a_store_that_was_never_restored(3_600)) == "armed", f"the justice that the stand-in acknowledged is {got}")
+
+
+def states_after_a_late_merge(once_ahead_s: int, later_s: int, into_the_fast_one: bool) -> list[str | int | None]:
+    """A stand-in arms one channel and disarms another. The merge is made twice, `later_s` after that."""
+    with Net(relays=2) as (builder, relay, stand_in):
+        pair(builder, relay)
+        (_, justice), (_, revoked), file = channel(1), channel(2), builder.dir / "backup"
+        restart([relay], once_ahead_s).accept(Tx([coin(9)], 2_000))
+        restart([relay], 0).abandonarmed(point(1))
+        arm(relay, revoked, 2)
+        relay.stop()
+        arm(stand_in.start(addnode=[builder]).reaches(1), justice, 1)
+        stand_in.abandonarmed(point(2))
+        relay.again()
+        source, target = [restart([node], later_s) for node in ([stand_in, relay] if into_the_fast_one else [relay, stand_in])]
+        done(packages(source, "backup", file))
+        done(packages(target, "restore", file, "--merge"))
+        packages(target, "restore", file, "--merge")  # It may be refused, and must change nothing.
+        return [state(target, justice), state(target, revoked)]
+
+
+@case
+def stand_ins_calls_stay_the_later_whenever_and_wherever_the_two_are_merged() -> None:
+    wanted = states_after_a_late_merge(0, 0, True)
+    need(wanted[0] == "armed" != wanted[1], f"control: {wanted}")
+    for later_s in [0, 7_200]:
+        for into_the_fast_one in [True, False]:
+            got = states_after_a_late_merge(3_600, later_s, into_the_fast_one)
+            promise(got == wanted, f"{later_s} s later, {into_the_fast_one=}: the justice and the revoked one are {got}")
+
+
+@case
+def merge_that_a_fast_clock_leaves_open_is_refused_until_it_is_settled() -> None:
+    with Net(relays=2) as (builder, relay, stand_in):
+        pair(builder, relay)
+        (_, justice), file = channel(1), builder.dir / "backup"
+        restart([relay], 3_600).abandonarmed(point(1))
+        relay.stop()
+        arm(stand_in.start(addnode=[builder]).reaches(1), justice, 1)
+        stand_in.accept(payment := Tx([coin(9)], 2_000))
+        done(packages(stand_in, "backup", file))
+        stand_in.stop()
+        refusal = packages(restart([relay.again()], 0), "restore", file, "--merge")
+        promise(refusal.returncode != 0 and f"channel {point(1)['txid']}" in refusal.stderr, f"{refusal}")
+        promise(relay.listpackages()["total"] == 0, "the refused merge has restored something")
+        arm(relay, justice, 1)
+        done(packages(relay, "restore", file, "--merge", "--settled"))
+        promise((got := [state(relay, justice), state(relay, payment)]) == ["armed", "pooled"], f"{got}")
