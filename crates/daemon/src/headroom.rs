@@ -3,13 +3,15 @@
 //! A second thread costs a wake-up for each batch of messages, and on a crowded host a second wait for a core.
 //! So a node uses one only while it is busy, and hardly waits for cores.
 
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
 use cpu_time::ThreadTime;
 use ferro_transport::Links;
 use ferro_wire::Moment;
 use serde::{Deserialize, Serialize};
+
+use crate::core_times::CoreTimes;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// The share of a core from which the links and the pool together are busy.
@@ -47,7 +49,7 @@ impl Headroom {
             setting,
             reviewed_at: Moment::START,
             cpu_clock: ThreadTime::now(),
-            waited: time_waited(),
+            waited: CoreTimes::now().waited,
         }
     }
 
@@ -58,8 +60,12 @@ impl Headroom {
         } else if now < self.reviewed_at + REVIEW_EVERY {
             return;
         }
-        let new =
-            Self { reviewed_at: now, cpu_clock: ThreadTime::now(), waited: time_waited(), ..*self };
+        let new = Self {
+            reviewed_at: now,
+            cpu_clock: ThreadTime::now(),
+            waited: CoreTimes::now().waited,
+            ..*self
+        };
         let old = std::mem::replace(self, new);
         let cpu = self.cpu_clock.duration_since(old.cpu_clock);
         let busy = (cpu + links.take_thread_cpu()).div_duration_f64(now - old.reviewed_at);
@@ -68,10 +74,4 @@ impl Headroom {
             busy >= BUSY && crowding < if links.has_thread() { CROWDED.1 } else { CROWDED.0 },
         );
     }
-}
-
-/// How long this thread has waited for a core in all. Only Linux says.
-fn time_waited() -> Duration {
-    let text = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
-    Duration::from_nanos(text.split(' ').nth(1).and_then(|nanos| nanos.parse().ok()).unwrap_or(0))
 }

@@ -12,6 +12,7 @@
 //! [`config`] reads the node's file, the network's file and the key.
 
 pub mod config;
+mod core_times;
 mod error;
 mod gauges;
 mod group_log;
@@ -29,6 +30,7 @@ mod stages;
 mod start;
 mod storage;
 mod workers;
+mod yielding;
 
 pub use error::StartError;
 pub use gauges::{Gauges, TurnTimes};

@@ -3,7 +3,8 @@
 //! A *turn* takes inputs in the order that the [`Scheduler`] gives, and only then writes to the sockets. So all
 //! that a turn says to one peer leaves in one write. Waking up costs more still, and so does starting on a few
 //! messages with a cold cache. So a node that has nothing left to do lets gossip and lone payments *gather* for as
-//! long as its [`Pace`] allows. A busy one gives its links [another thread](crate::headroom) instead.
+//! long as its [`Pace`] allows. A busy one gives its links [another thread](crate::headroom) instead,
+//! and a relay on a full host [yields](crate::yielding).
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::ControlFlow;
@@ -23,6 +24,7 @@ use ferro_wire::{Clock, Contact, LinkId, Message, Moment};
 use tracing::debug;
 
 use crate::NodeHandle;
+use crate::core_times::CoreTimes;
 use crate::gauges::{Gauges, TurnTimes};
 use crate::group_log::GroupLog;
 use crate::handle::{Caller, PAYMENTS, QUESTIONS, Request, Requests};
@@ -35,6 +37,7 @@ use crate::rpc::EventLog;
 use crate::stages::{self, Stage};
 use crate::storage::Storage;
 use crate::workers::Workers;
+use crate::yielding::{Yielding, is_bulk};
 
 /// A turn takes no new input after this long, so that replies leave.
 const TURN: Duration = Duration::from_millis(2);
@@ -84,6 +87,7 @@ pub(crate) struct MainLoop {
     has_urgent_output: bool,
     pace: Pace,
     headroom: Headroom,
+    yielding: Yielding,
     /// When the last turn before it began, while gossip gathers.
     gathering_since: Option<Moment>,
     /// Whether anything has come since gossip last gathered. If not, nothing is worth waiting for.
@@ -103,7 +107,7 @@ impl MainLoop {
         (storage, group_log): (Storage, Option<GroupLog>),
         events: EventLog,
         (handle, requests): (NodeHandle, Requests),
-        (pace, headroom): (Pace, Headroom),
+        (pace, headroom, yielding): (Pace, Headroom, Yielding),
         workers: Rc<Workers>,
     ) -> Self {
         Self {
@@ -128,6 +132,7 @@ impl MainLoop {
             has_urgent_output: false,
             pace,
             headroom,
+            yielding,
             gathering_since: None,
             has_worked: false,
             workers,
@@ -178,8 +183,12 @@ impl MainLoop {
             }
             self.take_input(turn)?;
             self.has_worked |= source != Source::Own;
-            self.scheduler.charge(turn, LONGEST_CHARGE.min(self.stopwatch.lap()));
+            let took = self.stopwatch.lap();
+            self.scheduler.charge(turn, LONGEST_CHARGE.min(took));
             now = self.links.now();
+            if is_bulk(turn) && self.yielding.charge(took) {
+                self.yielding.end_burst(CoreTimes::now(), self.node.may_yield(), now);
+            }
             if now >= self.looked_at + LOOK_EVERY {
                 self.look();
             }
@@ -188,13 +197,23 @@ impl MainLoop {
     }
 
     fn next_turn(&mut self, now: Moment) -> Option<Turn> {
-        let (links, due) = (self.links.waiting(), self.node.poll_work());
+        self.links.put_gossip_off(self.gathering_since.is_some() || now < self.yielding.until());
+        let (links, due) = (self.links.waiting(), self.poll_work());
         self.scheduler.next(|turn| match turn {
             (PAYMENTS, Source::Calls) if self.handle.is_gathering() => false,
             (work, Source::Calls) => self.requests.has(work),
             (work, Source::Links) => links[work as usize],
             (work, Source::Own) => due[work as usize] <= now,
         })
+    }
+
+    /// When each class of the node's own work is next due.
+    fn poll_work(&self) -> [Moment; Work::ALL.len()] {
+        let mut due = self.node.poll_work();
+        for work in Work::ALL.into_iter().filter(|work| is_bulk((*work, Source::Own))) {
+            due[work as usize] = due[work as usize].max(self.yielding.until());
+        }
+        due
     }
 
     fn take_input(&mut self, (work, source): Turn) -> ControlFlow<()> {
@@ -263,8 +282,9 @@ impl MainLoop {
         }
         let express_at =
             self.links.here().map_or(Moment::NEVER, |transport| transport.release_express());
-        let until = self.node.poll_timeout().min(express_at).min(self.gathering_ends());
-        let now = self.links.now();
+        let resumes_at = Some(self.yielding.until()).filter(|at| *at > started);
+        let due = self.poll_work().into_iter().chain(resumes_at).fold(express_at, Moment::min);
+        let (until, now) = (due.min(self.gathering_ends()), self.links.now());
         let listens_from = self.listens_from(now);
         if listens_from > now || until <= now {
             thread::park_timeout(until.min(listens_from) - now);
@@ -294,7 +314,7 @@ impl MainLoop {
     fn set_gathering(&mut self, since: Option<Moment>) {
         self.gathering_since = since;
         self.handle.set_gathering(false);
-        self.links.set_gathering(since.is_some());
+        self.links.put_gossip_off(since.is_some() || self.links.now() < self.yielding.until());
     }
 
     /// A dial may be a cold courier's.
