@@ -26,9 +26,4 @@ impl CoreTimes {
         let ran = self.ran.saturating_sub(before.ran);
         Self { ran, waited: self.waited.saturating_sub(before.waited) }
     }
-
-    /// The wait for each second of running.
-    pub(crate) fn crowding(self) -> f64 {
-        if self.ran.is_zero() { 0. } else { self.waited.div_duration_f64(self.ran) }
-    }
 }

@@ -1,10 +1,10 @@
 //! How other threads reach the main loop.
 
-use std::sync::Arc;
 use std::sync::atomic::{
     AtomicBool, AtomicU64,
     Ordering::{Relaxed, SeqCst},
 };
+use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
@@ -24,12 +24,13 @@ pub struct NodeHandle {
     /// The class of this handle's reads and calls.
     work: Work,
     /// It sleeps either parked, or waiting for the bell and its sockets.
-    main_thread: Thread,
+    main_thread: Arc<Mutex<Thread>>,
     bell: Arc<Notify>,
     is_gathering: Arc<AtomicBool>,
     turn_gap_us: Arc<AtomicU64>,
     is_told_to_stop: Arc<AtomicBool>,
     committed: Arc<AtomicU64>,
+    submissions: Arc<AtomicU64>,
 }
 
 /// The main loop's ends of the queues.
@@ -92,7 +93,7 @@ impl NodeHandle {
     pub(crate) fn new() -> (Self, Requests) {
         let (queues, ends): (Vec<_>, _) =
             Work::ALL.iter().map(|_| mpsc::unbounded_channel()).unzip();
-        let (main_thread, turn_gap_us) = (thread::current(), Arc::default());
+        let (main_thread, turn_gap_us) = (Mutex::new(thread::current()).into(), Arc::default());
         (
             Self {
                 is_told_to_stop: Arc::default(),
@@ -103,6 +104,7 @@ impl NodeHandle {
                 is_gathering: Arc::default(),
                 turn_gap_us,
                 committed: Arc::default(),
+                submissions: Arc::default(),
             },
             Requests(ends),
         )
@@ -156,6 +158,7 @@ impl NodeHandle {
         places: Option<Arc<OwnedSemaphorePermit>>,
     ) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
+        self.submissions.fetch_add(1, Relaxed);
         let work = if haste == Haste::Rescue { Work::Rescues } else { PAYMENTS };
         drop(
             self.queues[work as usize]
@@ -168,6 +171,16 @@ impl NodeHandle {
             self.wake();
         }
         async { answered.await.map_err(|_| Stopped) }
+    }
+
+    /// How many have been [submitted](Self::submit) since the start.
+    pub(crate) fn submissions(&self) -> u64 {
+        self.submissions.load(Relaxed)
+    }
+
+    /// The main loop is now on this thread, and has yet to look at its queues.
+    pub(crate) fn begin_shift(&self) {
+        *self.main_thread.lock().expect("a panic ends the process") = thread::current();
     }
 
     /// Stops the node, after the requests already queued.
@@ -225,7 +238,9 @@ impl NodeHandle {
 
     fn wake(&self) {
         self.bell.notify_one();
-        self.main_thread.unpark();
+        // Whoever is woken may take this core, and must not find the lock held.
+        let thread = self.main_thread.lock().expect("a panic ends the process").clone();
+        thread.unpark();
     }
 }
 

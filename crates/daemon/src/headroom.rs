@@ -36,7 +36,7 @@ pub enum LinkThread {
 pub(crate) struct Headroom {
     setting: LinkThread,
     reviewed_at: Moment,
-    cpu_clock: ThreadTime,
+    cpu_clock: Duration,
     waited: Duration,
 }
 
@@ -48,12 +48,12 @@ impl Headroom {
         Self {
             setting,
             reviewed_at: Moment::START,
-            cpu_clock: ThreadTime::now(),
+            cpu_clock: ThreadTime::now().as_duration(),
             waited: CoreTimes::now().waited,
         }
     }
 
-    /// Moves the links if that is due. It must be called on the pool's thread.
+    /// Moves the links if that is due. It must be called on the pool's thread, and always on the same.
     pub(crate) fn review(&mut self, links: &mut Links, now: Moment) {
         if self.setting != LinkThread::Auto {
             return links.set_thread(self.setting == LinkThread::Always);
@@ -62,12 +62,12 @@ impl Headroom {
         }
         let new = Self {
             reviewed_at: now,
-            cpu_clock: ThreadTime::now(),
+            cpu_clock: ThreadTime::now().as_duration(),
             waited: CoreTimes::now().waited,
             ..*self
         };
         let old = std::mem::replace(self, new);
-        let cpu = self.cpu_clock.duration_since(old.cpu_clock);
+        let cpu = self.cpu_clock - old.cpu_clock;
         let busy = (cpu + links.take_thread_cpu()).div_duration_f64(now - old.reviewed_at);
         let crowding = self.waited.saturating_sub(old.waited).div_duration_f64(cpu);
         links.set_thread(

@@ -26,11 +26,11 @@ mod pace;
 mod read_ahead;
 mod restart;
 pub mod rpc;
+mod shifts;
 mod stages;
 mod start;
 mod storage;
 mod workers;
-mod yielding;
 
 pub use error::StartError;
 pub use gauges::{Gauges, TurnTimes};

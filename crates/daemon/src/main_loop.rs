@@ -1,21 +1,19 @@
-//! The one thread that owns the node and its links.
+//! The loop that owns the node and its links. It runs on [one thread at a time](crate::shifts).
 //!
 //! A *turn* takes inputs in the order that the [`Scheduler`] gives, and only then writes to the sockets. So all
 //! that a turn says to one peer leaves in one write. Waking up costs more still, and so does starting on a few
 //! messages with a cold cache. So a node that has nothing left to do lets gossip and lone payments *gather* for as
-//! long as its [`Pace`] allows. A busy one gives its links [another thread](crate::headroom) instead,
-//! and a relay on a full host [yields](crate::yielding).
+//! long as its [`Pace`] allows. A busy one gives its links [another thread](crate::headroom) instead.
 
 use std::collections::{HashMap, VecDeque};
 use std::ops::ControlFlow;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
 use ferro_chain::ChainView;
-use ferro_node::{CallId, Input, Node, Output, Write};
+use ferro_node::{CallId, Input, Node, Output, Urgency, Write};
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_transport::{Event, Links, Stopwatch};
@@ -33,11 +31,12 @@ use crate::holding::Holding;
 use crate::hosts::Hosts;
 use crate::pace::Pace;
 use crate::read_ahead::ReadAhead;
+use crate::restart::restart_if_wanted;
 use crate::rpc::EventLog;
+use crate::shifts::{self, Roster, Shift};
 use crate::stages::{self, Stage};
 use crate::storage::Storage;
 use crate::workers::Workers;
-use crate::yielding::{Yielding, is_bulk};
 
 /// A turn takes no new input after this long, so that replies leave.
 const TURN: Duration = Duration::from_millis(2);
@@ -87,15 +86,16 @@ pub(crate) struct MainLoop {
     has_urgent_output: bool,
     pace: Pace,
     headroom: Headroom,
-    yielding: Yielding,
+    roster: Roster,
+    shift: Shift,
     /// When the last turn before it began, while gossip gathers.
     gathering_since: Option<Moment>,
     /// Whether anything has come since gossip last gathered. If not, nothing is worth waiting for.
     has_worked: bool,
-    workers: Rc<Workers>,
+    workers: Arc<Workers>,
     turns: TurnTimes,
     /// The thread's CPU clock when the last turn ended. A turn includes the wake-up before it.
-    cpu_clock: ThreadTime,
+    cpu_clock: Duration,
     /// What follows the stop, if it was the node that asked for it.
     exit: Exit,
 }
@@ -107,8 +107,8 @@ impl MainLoop {
         (storage, group_log): (Storage, Option<GroupLog>),
         events: EventLog,
         (handle, requests): (NodeHandle, Requests),
-        (pace, headroom, yielding): (Pace, Headroom, Yielding),
-        workers: Rc<Workers>,
+        (pace, headroom, roster): (Pace, Headroom, Roster),
+        workers: Arc<Workers>,
     ) -> Self {
         Self {
             node,
@@ -132,12 +132,13 @@ impl MainLoop {
             has_urgent_output: false,
             pace,
             headroom,
-            yielding,
+            roster,
+            shift: Shift::Foreground,
             gathering_since: None,
             has_worked: false,
             workers,
             turns: TurnTimes::default(),
-            cpu_clock: ThreadTime::now(),
+            cpu_clock: Duration::ZERO,
             exit: Exit::Stopped,
         }
     }
@@ -145,15 +146,35 @@ impl MainLoop {
     /// Runs until asked to stop.
     pub(crate) fn run(&mut self) {
         self.carry_out();
+        shifts::alternate(self, Self::work_shift);
+    }
+
+    /// Breaks if the node must stop, and otherwise returns once it is the other thread's turn.
+    fn work_shift(&mut self, shift: Shift) -> ControlFlow<()> {
+        (self.shift, self.stopwatch) = (shift, Stopwatch::default());
+        self.cpu_clock = ThreadTime::now().as_duration();
+        self.handle.begin_shift();
+        self.read_ahead.begin_shift(self.node.chain().time_waited());
         loop {
             let started = self.links.now();
             if self.gathering_ends() <= started {
                 self.set_gathering(None);
             }
-            if self.gathering_since.is_none() {
-                self.headroom.review(&mut self.links, started);
+            if shift == Shift::Background {
+                self.roster.review(CoreTimes::now, started);
+            } else {
+                restart_if_wanted();
+                if self.gathering_since.is_none() {
+                    self.headroom.review(&mut self.links, started);
+                }
             }
-            let ControlFlow::Continue(is_done) = self.take_inputs(started) else { return };
+            // The links' own thread wakes only the one that started it.
+            if self.roster.shift(self.handle.submissions(), started) != shift
+                && !self.links.has_thread()
+            {
+                return ControlFlow::Continue(());
+            }
+            let is_done = self.take_inputs(started)?;
             self.end_turn(started);
             if is_done { self.sleep(started) } else { self.look() }
         }
@@ -183,12 +204,8 @@ impl MainLoop {
             }
             self.take_input(turn)?;
             self.has_worked |= source != Source::Own;
-            let took = self.stopwatch.lap();
-            self.scheduler.charge(turn, LONGEST_CHARGE.min(took));
+            self.scheduler.charge(turn, LONGEST_CHARGE.min(self.stopwatch.lap()));
             now = self.links.now();
-            if is_bulk(turn) && self.yielding.charge(took) {
-                self.yielding.end_burst(CoreTimes::now(), self.node.may_yield(), now);
-            }
             if now >= self.looked_at + LOOK_EVERY {
                 self.look();
             }
@@ -197,23 +214,13 @@ impl MainLoop {
     }
 
     fn next_turn(&mut self, now: Moment) -> Option<Turn> {
-        self.links.put_gossip_off(self.gathering_since.is_some() || now < self.yielding.until());
-        let (links, due) = (self.links.waiting(), self.poll_work());
+        let (links, due) = (self.links.waiting(), self.node.poll_work());
         self.scheduler.next(|turn| match turn {
             (PAYMENTS, Source::Calls) if self.handle.is_gathering() => false,
             (work, Source::Calls) => self.requests.has(work),
             (work, Source::Links) => links[work as usize],
             (work, Source::Own) => due[work as usize] <= now,
         })
-    }
-
-    /// When each class of the node's own work is next due.
-    fn poll_work(&self) -> [Moment; Work::ALL.len()] {
-        let mut due = self.node.poll_work();
-        for work in Work::ALL.into_iter().filter(|work| is_bulk((*work, Source::Own))) {
-            due[work as usize] = due[work as usize].max(self.yielding.until());
-        }
-        due
     }
 
     fn take_input(&mut self, (work, source): Turn) -> ControlFlow<()> {
@@ -258,8 +265,8 @@ impl MainLoop {
             stages::observe(Stage::Intake, times.queued);
             stages::observe(Stage::Verifying, times.verifying);
         }
-        let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now());
-        self.turns.record(self.links.now() - started, self.cpu_clock.duration_since(cpu_before));
+        let cpu_before = std::mem::replace(&mut self.cpu_clock, ThreadTime::now().as_duration());
+        self.turns.record(self.links.now() - started, self.cpu_clock - cpu_before);
     }
 
     /// Waits for more to do, after a turn that began at `started` and left nothing.
@@ -282,9 +289,8 @@ impl MainLoop {
         }
         let express_at =
             self.links.here().map_or(Moment::NEVER, |transport| transport.release_express());
-        let resumes_at = Some(self.yielding.until()).filter(|at| *at > started);
-        let due = self.poll_work().into_iter().chain(resumes_at).fold(express_at, Moment::min);
-        let (until, now) = (due.min(self.gathering_ends()), self.links.now());
+        let until = self.node.poll_timeout().min(express_at).min(self.gathering_ends());
+        let now = self.links.now();
         let listens_from = self.listens_from(now);
         if listens_from > now || until <= now {
             thread::park_timeout(until.min(listens_from) - now);
@@ -314,7 +320,7 @@ impl MainLoop {
     fn set_gathering(&mut self, since: Option<Moment>) {
         self.gathering_since = since;
         self.handle.set_gathering(false);
-        self.links.put_gossip_off(since.is_some() || self.links.now() < self.yielding.until());
+        self.links.set_gathering(since.is_some());
     }
 
     /// A dial may be a cold courier's.
@@ -471,7 +477,12 @@ impl MainLoop {
                     }
                 }
                 Output::Job(job) => {
-                    let (handle, urgency) = (self.handle.clone(), self.node.urgency_of(&job));
+                    let urgency = match self.node.urgency_of(&job) {
+                        // A worker keeps the priority of the thread whose job started it.
+                        Urgency::Urgent if self.shift == Shift::Background => Urgency::Short,
+                        urgency => urgency,
+                    };
+                    let handle = self.handle.clone();
                     let run = move || handle.request(Request::Input(Input::JobDone(job.run())));
                     self.workers.spawn(urgency, run);
                 }

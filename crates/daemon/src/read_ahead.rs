@@ -120,7 +120,12 @@ impl ReadAhead {
         self.coins.drain(..whole);
     }
 
-    /// `total` is how long the main loop has ever waited for the disk.
+    /// The main loop has moved to a thread that has waited so long for the disk.
+    pub(crate) fn begin_shift(&mut self, total: Duration) {
+        self.waited = total;
+    }
+
+    /// `total` is how long the main loop's thread has ever waited for the disk.
     pub(crate) fn end_turn(&mut self, total: Duration, started: Moment, now: Moment) {
         let waited = total - std::mem::replace(&mut self.waited, total);
         if waited >= SLOW.1.max((now - started) / 3) {

@@ -2,12 +2,15 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::{env, io, panic, thread};
 
 use ferro_chain::StoreError;
 
 use crate::NodeHandle;
 use crate::handle::Request;
+
+static IS_WANTED: AtomicBool = AtomicBool::new(false);
 
 /// Starts this program again. It returns only if it fails.
 pub fn restart() -> io::Error {
@@ -19,25 +22,31 @@ pub fn restart() -> io::Error {
 }
 
 /// Has the program start again if a block is lost in the middle of a reorganization. To the rest of the node
-/// that is a kill. Any other panic still ends the process. Call it on the main loop's thread.
+/// that is a kill. Any other panic still ends the process. Call it on the process's first thread.
 pub(crate) fn restart_at_lost_blocks(node: NodeHandle) {
-    let (report, main_thread) = (panic::take_hook(), thread::current().id());
+    let (report, first) = (panic::take_hook(), thread::current());
     panic::set_hook(Box::new(move |panic| {
         let Some(error) = panic.payload().downcast_ref::<StoreError>() else {
             return report(panic);
         };
         eprintln!("starting again, since a reorganization cannot go on: {error}");
-        let restart_or_abort = || {
-            eprintln!("cannot start again: {}", restart());
-            std::process::abort()
-        };
-        if thread::current().id() == main_thread {
-            restart_or_abort();
+        IS_WANTED.store(true, SeqCst);
+        if thread::current().id() == first.id() {
+            restart_if_wanted();
         }
-        // The new run would inherit a worker's low priority.
-        node.request(Request::Read(Box::new(move |_, _| restart_or_abort())));
+        // The new run would inherit this thread's low priority. The first runs the main loop, or is parked.
+        node.request(Request::Read(Box::new(|_, _| {})));
+        first.unpark();
         loop {
             thread::park();
         }
     }));
+}
+
+/// Starts again if a thread has found a block lost. The process's first thread calls it whenever it wakes.
+pub(crate) fn restart_if_wanted() {
+    if IS_WANTED.load(SeqCst) {
+        eprintln!("cannot start again: {}", restart());
+        std::process::abort();
+    }
 }

@@ -15,7 +15,7 @@ const MAX_UPKEEP_WORKERS: usize = 2;
 /// Where cores are short, these get a tenth of a main loop's share, so that all tips move first.
 const BACKGROUND_NICENESS: u8 = 10;
 /// Fifty neighbours that verify a herd then weigh about as much as six threads of the operator that is sending it.
-const SHARED_HOST_NICENESS: u8 = 10;
+pub(crate) const SHARED_HOST_NICENESS: u8 = 10;
 
 /// The main loop cannot keep more busy.
 const MAX_VERIFYING_THREADS: usize = 16;
@@ -79,7 +79,7 @@ pub(crate) fn gossip_threads(setting: u8) -> usize {
 }
 
 /// Lowers the calling thread's priority. Only Linux keeps one for each thread.
-fn give_way(niceness: u8) {
+pub(crate) fn give_way(niceness: u8) {
     if cfg!(target_os = "linux") && niceness > 0 {
         _ = rustix::process::nice(niceness.into());
     }

@@ -148,9 +148,9 @@ impl Links {
         }
     }
 
-    /// While gossip is put off, its links are only read ahead, for rescues and blocks.
-    pub fn put_gossip_off(&mut self, is_put_off: bool) {
-        self.served = ClassSet::of(|class| !is_put_off || class.work() != Work::Fresh);
+    /// While gossip gathers, its links are only read ahead, for rescues and blocks.
+    pub fn set_gathering(&mut self, is_gathering: bool) {
+        self.served = ClassSet::of(|class| !is_gathering || class.work() != Work::Fresh);
     }
 
     /// Finds which sockets have become ready, without waiting.

@@ -74,15 +74,6 @@ impl Node {
         self.readiness.trails_for(&self.situation()) >= LATE_TIP
     }
 
-    /// Whether the driver may put off blocks and gossip for moments, to spare a full host. Others wait for a builder's or a
-    /// member's, and wallets for those of a node that is unready, between tips, or on its way to being late.
-    pub fn may_yield(&self) -> bool {
-        let is_awaited = self.is_builder() || self.group.is_some() || self.chain.is_between_tips();
-        !is_awaited
-            && self.is_ready()
-            && self.readiness.trails_for(&self.situation()) < LATE_TIP / 2
-    }
-
     /// Whether there is a better block than the tip, and it is the next or takes little more work to reach.
     pub(super) fn is_next_tip_near(&self) -> bool {
         let (tree, tip, best) = (self.chain.tree(), self.chain.tip_id(), self.chain.best_header());
