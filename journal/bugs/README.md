@@ -8,13 +8,15 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-735 of 759 are fixed, and 13 are physical limits.
+735 of 761 are fixed, and 13 are physical limits.
 
 ## Open
 
+- If a clock was once fast and you merge two stores a second time, a disarming from before the first merge can end a later arming. After such a merge, arm again what was armed since the first. ([Details](second-merge-drops-a-later-arming.md))
 - If you submit a slot's commitment yourself before it fires, a higher `sequence` is still acknowledged. Revoke no state that you have submitted. ([Details](early-close-frees-its-slot.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
+- If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
 - If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
@@ -101,6 +103,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [returning-member-pays-an-ended-ladder](returning-member-pays-an-ended-ladder.md) | 1 | lost data | fixed |
 | [rungs-without-members-lose-their-call](rungs-without-members-lose-their-call.md) | 1 | lost data | fixed |
 | [runs-vouch-for-an-older-store](runs-vouch-for-an-older-store.md) | 1 | lost data | fixed |
+| [second-merge-drops-a-later-arming](second-merge-drops-a-later-arming.md) | 1 | lost data | **open** |
 | [second-restore-misses-the-fork](second-restore-misses-the-fork.md) | 1 | lost data | fixed |
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
@@ -583,6 +586,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [emptied-source-counts-as-a-refill](emptied-source-counts-as-a-refill.md) | 3 | wrong answer | fixed |
 | [firing-hides-a-first-submission](firing-hides-a-first-submission.md) | 3 | wrong answer | fixed |
 | [first-refusal-skips-the-minimum](first-refusal-skips-the-minimum.md) | 3 | wrong answer | **open** |
+| [follower-calls-its-own-rung-a-rival](follower-calls-its-own-rung-a-rival.md) | 3 | wrong answer | **open** |
 | [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | limit |
 | [gateway-denies-its-builder-while-that-is-down](gateway-denies-its-builder-while-that-is-down.md) | 3 | wrong answer | fixed |
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |

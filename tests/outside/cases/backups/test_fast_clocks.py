@@ -1,4 +1,6 @@
 """A clock was once fast, and has long been right. Its stamps are still ahead when two stores meet."""
+import time
+
 from ferro import Tx, coin
 from forks import restart
 from harness import Net, need, promise
@@ -127,3 +129,30 @@ def merge_that_a_fast_clock_leaves_open_is_refused_until_it_is_settled() -> None
         arm(relay, justice, 1)
         done(packages(relay, "restore", file, "--merge", "--settled"))
         promise((got := [state(relay, justice), state(relay, payment)]) == ["armed", "pooled"], f"{got}")
+
+
+def justice_after_two_merges(once_ahead_s: int, is_merged_back: bool) -> str | int | None:
+    """The first merge rightly ends the justice. Its wallet then arms it again, and that is the last call. `None` if a merge is refused."""
+    with Net(relays=2) as (builder, relay, other):
+        pair(builder, relay)
+        other.start(addnode=[builder]).reaches(1)
+        (_, justice), first, second = channel(1), builder.dir / "first", builder.dir / "second"
+        restart([relay], once_ahead_s).accept(Tx([coin(9)], 2_000))
+        arm(restart([relay], 0), justice, 1)
+        time.sleep(2.5)
+        other.abandonarmed(point(1))
+        time.sleep(2.5)
+        done(packages(relay, "backup", first))
+        done(packages(other, "restore", first, "--merge"))
+        time.sleep(2.5)
+        arm(relay, justice, 1)
+        source, target = (other, relay) if is_merged_back else (relay, other)
+        done(packages(source, "backup", second))
+        return None if "--settled" in packages(target, "restore", second, "--merge").stderr else state(target, justice)
+
+
+@case
+def later_arming_outlasts_a_second_merge_although_a_clock_was_once_fast() -> None:
+    for is_merged_back in [True, False]:
+        need((got := justice_after_two_merges(0, is_merged_back)) == "armed", f"control: {got}")
+        promise((got := justice_after_two_merges(3_600, is_merged_back)) in ("armed", None), f"{is_merged_back=}: the acknowledged justice is {got}")
