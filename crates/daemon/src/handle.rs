@@ -36,8 +36,9 @@ pub struct NodeHandle {
 /// The main loop's ends of the queues.
 pub(crate) struct Requests(Vec<mpsc::UnboundedReceiver<Request>>);
 
-/// Payments are new transactions like gossip's, and may gather with it.
-pub(crate) const PAYMENTS: Work = Work::Fresh;
+/// The payments of wallets, and then what strangers submit. Both may gather with gossip. A wallet's may be a rescue, so it
+/// does not share gossip's small part of a busy node's time.
+pub(crate) const PAYMENTS: [Work; 2] = [Work::Payments, Work::Fresh];
 /// The questions of wallets and the operator, and then those of strangers and readers. However many they are and
 /// whatever each costs, they are not in a rescue's queue, and get only their class's share of a busy node's time.
 pub(crate) const QUESTIONS: [Work; 2] = [Work::Questions, Work::Repair];
@@ -154,12 +155,11 @@ impl NodeHandle {
     pub(crate) fn submit(
         &self,
         call: Call,
-        haste: Haste,
+        (work, haste): (Work, Haste),
         places: Option<Arc<OwnedSemaphorePermit>>,
     ) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
         self.submissions.fetch_add(1, Relaxed);
-        let work = if haste == Haste::Rescue { Work::Rescues } else { PAYMENTS };
         drop(
             self.queues[work as usize]
                 .send(Request::Call(call, Caller { answer, _places: places })),
@@ -255,7 +255,7 @@ mod tests {
             let asking = node.in_class(work);
             drop(asking.call(Call::ReadBarrier));
             let _waiting = (asking.call(Call::ReadBarrier), asking.read(|_| ()));
-            drop(asking.submit(Call::MarkComplete, Haste::Rescue, None));
+            drop(asking.submit(Call::MarkComplete, (Work::Rescues, Haste::Rescue), None));
             let first = requests.take(Work::Rescues);
             assert!(matches!(first, Some(Request::Call(Call::MarkComplete, _))));
             assert_eq!([(); 3].map(|()| requests.take(work).is_some()), [false, true, true]);

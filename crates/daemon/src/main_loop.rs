@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use cpu_time::ThreadTime;
 use ferro_chain::ChainView;
-use ferro_node::{CallId, Input, Node, Output, Urgency, Write};
+use ferro_node::{CallId, Input, Node, Output, Write};
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_transport::{Event, Links, Stopwatch};
@@ -216,7 +216,9 @@ impl MainLoop {
     fn next_turn(&mut self, now: Moment) -> Option<Turn> {
         let (links, due) = (self.links.waiting(), self.node.poll_work());
         self.scheduler.next(|turn| match turn {
-            (PAYMENTS, Source::Calls) if self.handle.is_gathering() => false,
+            (work, Source::Calls) if PAYMENTS.contains(&work) && self.handle.is_gathering() => {
+                false
+            }
             (work, Source::Calls) => self.requests.has(work),
             (work, Source::Links) => links[work as usize],
             (work, Source::Own) => due[work as usize] <= now,
@@ -283,7 +285,7 @@ impl MainLoop {
         if self.gathering_since.is_some() && !self.handle.is_gathering() {
             self.handle.set_gathering(true);
             // A payment that has just come may be in haste.
-            if self.requests.has(PAYMENTS) {
+            if PAYMENTS.iter().any(|work| self.requests.has(*work)) {
                 return self.handle.set_gathering(false);
             }
         }
@@ -477,14 +479,9 @@ impl MainLoop {
                     }
                 }
                 Output::Job(job) => {
-                    let urgency = match self.node.urgency_of(&job) {
-                        // A worker keeps the priority of the thread whose job started it.
-                        Urgency::Urgent if self.shift == Shift::Background => Urgency::Short,
-                        urgency => urgency,
-                    };
-                    let handle = self.handle.clone();
+                    let (handle, urgency) = (self.handle.clone(), self.node.urgency_of(&job));
                     let run = move || handle.request(Request::Input(Input::JobDone(job.run())));
-                    self.workers.spawn(urgency, run);
+                    self.workers.spawn(urgency, self.shift, run);
                 }
                 Output::Write(write) => self.writes.push(write),
                 Output::WriteLog(write) => {

@@ -6,6 +6,8 @@ use std::{io, thread};
 use ferro_node::Urgency;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::shifts::Shift;
+
 /// For the jobs of the main runtime, which are the usual ones.
 const MAX_WORKERS: usize = 4;
 /// A block is saved, and an older one freed.
@@ -23,10 +25,11 @@ const MAX_VERIFYING_THREADS: usize = 16;
 /// One runtime for each [`Urgency`]. Of all but the main one, only the threads are used.
 pub(crate) struct Workers {
     pub(crate) main: Runtime,
-    urgent: Runtime,
-    short: Runtime,
+    /// A thread keeps the priority of the one that started it, so each [`Shift`] has its own of these.
+    urgent: [Runtime; 2],
+    short: [Runtime; 2],
+    overdue: [Runtime; 2],
     gossip: Runtime,
-    overdue: Runtime,
     background: Runtime,
     /// Dropping a runtime waits for its jobs.
     upkeep: ManuallyDrop<Runtime>,
@@ -40,25 +43,33 @@ impl Workers {
             builder.on_thread_start(move || give_way(niceness));
             builder
         };
+        let for_each_shift = |name, count| -> io::Result<_> {
+            Ok([threads(name, count, 0).build()?, threads(name, count, 0).build()?])
+        };
         let lowest = niceness.max(BACKGROUND_NICENESS);
         let gossip_niceness = if gossip_verifiers > 0 { SHARED_HOST_NICENESS } else { 0 };
         Ok(Self {
             main: threads("worker", MAX_WORKERS, niceness).enable_all().build()?,
-            urgent: threads("urgent", verifying_threads(), 0).build()?,
-            short: threads("verifier", verifying_threads(), 0).build()?,
+            urgent: for_each_shift("urgent", verifying_threads())?,
+            short: for_each_shift("verifier", verifying_threads())?,
             gossip: threads("gossip", gossip_threads(gossip_verifiers), gossip_niceness).build()?,
-            overdue: threads("overdue", MAX_WORKERS, 0).build()?,
+            overdue: for_each_shift("overdue", MAX_WORKERS)?,
             background: threads("background", MAX_BACKGROUND_WORKERS, lowest).build()?,
             upkeep: ManuallyDrop::new(threads("upkeep", MAX_UPKEEP_WORKERS, lowest).build()?),
         })
     }
 
-    pub(crate) fn spawn(&self, urgency: Urgency, job: impl FnOnce() + Send + 'static) {
+    pub(crate) fn spawn(
+        &self,
+        urgency: Urgency,
+        shift: Shift,
+        job: impl FnOnce() + Send + 'static,
+    ) {
         let runtime = match urgency {
-            Urgency::Urgent => &self.urgent,
-            Urgency::Short => &self.short,
+            Urgency::Urgent => &self.urgent[shift as usize],
+            Urgency::Short => &self.short[shift as usize],
             Urgency::Gossip => &self.gossip,
-            Urgency::NextBlock | Urgency::Overdue => &self.overdue,
+            Urgency::NextBlock | Urgency::Overdue => &self.overdue[shift as usize],
             Urgency::Usual => &self.main,
             Urgency::Background => &self.background,
             Urgency::Upkeep => &self.upkeep,

@@ -7,12 +7,15 @@
 use std::sync::Arc;
 
 use ferro_node::Call;
+use ferro_relay::scheduler::Work;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::handle::PAYMENTS;
 
 /// The submissions of one lane that may be inside the node. They are ten to twenty milliseconds of
 /// work, and enough to share a slow disk's syncs.
 const PLACES: usize = 1_024;
-/// Strangers' calls share the main loop's queue with wallets' payments, and each may be a whole package.
+/// Strangers' calls share gossip's time, and each may be a whole package.
 const STRANGERS_PLACES: usize = 256;
 
 /// The line that a submission waits in.
@@ -42,9 +45,18 @@ impl Lane {
         }
     }
 
-    /// Whether its calls are served with gossip's transactions, and not with rescues.
+    /// The class in which the main loop serves its calls.
+    pub(super) fn work(self) -> Work {
+        match self {
+            Self::Payments => PAYMENTS[0],
+            Self::Strangers => PAYMENTS[1],
+            Self::Packages | Self::Watches | Self::Unwatches => Work::Rescues,
+        }
+    }
+
+    /// Whether its calls may gather with gossip's transactions.
     pub(super) fn is_unhurried(self) -> bool {
-        matches!(self, Self::Payments | Self::Strangers)
+        PAYMENTS.contains(&self.work())
     }
 
     fn places(self) -> usize {
@@ -73,11 +85,14 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use ferro_node::Submission;
+    use ferro_relay::scheduler::{Scheduler, Source};
     use futures_util::FutureExt;
 
     use super::*;
-    use crate::handle::{Haste, NodeHandle, PAYMENTS};
+    use crate::handle::{Haste, NodeHandle};
 
     #[test]
     fn a_package_does_not_wait_behind_payments() {
@@ -101,11 +116,32 @@ mod tests {
     }
 
     #[test]
+    fn a_full_loop_gives_wallets_payments_more_time_than_all_of_gossip_and_strangers_less() {
+        let turns_of = |lane: Lane| {
+            let (mut scheduler, calls) = (Scheduler::default(), (lane.work(), Source::Calls));
+            let mut turns = [0, 0];
+            for _ in 0..10_000 {
+                let turn = scheduler.next(|turn| turn.1 != Source::Calls || turn == calls).unwrap();
+                scheduler.charge(turn, Duration::from_micros(500));
+                turns[0] += u32::from(turn == calls);
+                turns[1] += u32::from(turn != calls && turn.0 == Work::Fresh);
+            }
+            turns
+        };
+        let [wallets, strangers] = [Lane::Payments, Lane::Strangers].map(turns_of);
+        assert!(
+            wallets[0] > wallets[1] && strangers[0] < strangers[1],
+            "{wallets:?} {strangers:?}"
+        );
+    }
+
+    #[test]
     fn a_call_keeps_its_place_after_its_client_has_gone() {
         let (admission, (node, mut requests)) = (Admission::new(), NodeHandle::new());
         let places = admission.enter(Lane::Strangers, PLACES).now_or_never().unwrap();
-        drop(node.submit(Call::MarkComplete, Haste::Payment, Some(places)));
-        let call = requests.take(PAYMENTS).unwrap();
+        let work = Lane::Strangers.work();
+        drop(node.submit(Call::MarkComplete, (work, Haste::Payment), Some(places)));
+        let call = requests.take(work).unwrap();
         assert!(admission.enter(Lane::Strangers, 1).now_or_never().is_none());
         drop(call);
         assert!(admission.enter(Lane::Strangers, 1).now_or_never().is_some());

@@ -269,7 +269,10 @@ async fn submit_together(
     let pending: Vec<_> = calls
         .into_iter()
         .map(|(call, finish)| {
-            (backend.node.submit(in_order(call), haste, Some(places.clone())), finish)
+            (
+                backend.node.submit(in_order(call), (lane.work(), haste), Some(places.clone())),
+                finish,
+            )
         })
         .collect();
     let mut outcomes = Vec::with_capacity(pending.len());
