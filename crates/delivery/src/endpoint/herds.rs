@@ -45,7 +45,7 @@ impl Herds {
 
     /// Takes what another builder has passed on.
     pub fn handle_passed(&mut self, link: LinkId, offers: &Offers, cx: &mut Context<'_>) {
-        let origin = Origin::Carried(link, Cargo::Herd);
+        let origin = Origin::Carried(link, Cargo::Package);
         for (id, txs) in offers {
             if parcel_cost_bytes(txs.iter()) > LARGE_BYTES {
                 return cx.outbox.close(link, CloseReason::Misbehaved("a large parcel in a herd"));

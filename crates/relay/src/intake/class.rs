@@ -14,7 +14,6 @@ pub(super) struct Class {
 pub(super) enum Way {
     Rescue,
     CarriedPackage,
-    Herd,
     Gossip,
     CarriedPayment,
     Courier,
@@ -47,7 +46,7 @@ impl Class {
         match (self.way, self.trust) {
             (Way::Gossip, _) => Work::Fresh,
             (_, Trust::Stranger) => Work::Strangers,
-            (Way::Rescue | Way::CarriedPackage | Way::Herd, _) => Work::Rescues,
+            (Way::Rescue | Way::CarriedPackage, _) => Work::Rescues,
             (Way::CarriedPayment, _) => Work::Payments,
             (Way::Courier | Way::Fork, _) => Work::Repair,
         }
@@ -61,9 +60,9 @@ impl Class {
             Way::Gossip | Way::Courier | Way::Fork => 24 << 20,
             Way::Rescue => 16 << 20,
             // Builders pass herds on without waiting for answers, and each close comes from two of them.
-            Way::CarriedPackage | Way::Herd if self.trust == Trust::Chosen => 48 << 20,
+            Way::CarriedPackage if self.trust == Trust::Chosen => 48 << 20,
             Way::CarriedPayment if self.trust != Trust::Stranger => 12 << 20,
-            Way::CarriedPackage | Way::Herd | Way::CarriedPayment => 6 << 20,
+            Way::CarriedPackage | Way::CarriedPayment => 6 << 20,
         }
     }
 
@@ -82,7 +81,6 @@ impl Way {
         match origin {
             Origin::Rescue(_) => Self::Rescue,
             Origin::Carried(_, Cargo::Package) => Self::CarriedPackage,
-            Origin::Carried(_, Cargo::Herd) => Self::Herd,
             Origin::Gossip(_) => Self::Gossip,
             Origin::Carried(_, Cargo::Payment) => Self::CarriedPayment,
             Origin::Courier(_) => Self::Courier,

@@ -25,8 +25,6 @@ pub enum Origin {
 pub enum Cargo {
     /// It may have a deadline.
     Package,
-    /// One of thousands that a builder passes on together. No lone package waits behind those.
-    Herd,
     /// It has none.
     Payment,
 }
@@ -34,7 +32,7 @@ pub enum Cargo {
 impl Origin {
     /// Whether it goes before all other work.
     pub fn is_rescue(self) -> bool {
-        matches!(self, Self::Rescue(_) | Self::Carried(_, Cargo::Package | Cargo::Herd))
+        matches!(self, Self::Rescue(_) | Self::Carried(_, Cargo::Package))
     }
 
     /// Whether it is a saved package as its node sent it, with all its ancestors, and gets a receipt.

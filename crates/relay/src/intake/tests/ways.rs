@@ -25,24 +25,6 @@ fn neither_repeats_nor_carried_junk_cost_a_node_its_rescues() {
 }
 
 #[test]
-fn a_carried_rescue_overtakes_a_herd_on_its_own_link() {
-    let mut rig = Rig::new();
-    let link = rig.open(Purpose::Gossip).link().unwrap();
-    for coin in 10..2_010 {
-        rig.submit(Origin::Carried(link, Cargo::Herd), &[spend([coin]).fee_sat(900).build()], 0);
-    }
-    rig.submit(Origin::Carried(link, Cargo::Package), &rescue(0), 0);
-    for _ in 0..4 {
-        rig.slice();
-        let jobs = Vec::from_iter(std::iter::from_fn(|| rig.intake.poll_job()));
-        jobs.into_iter().for_each(|job| _ = rig.finish(job));
-    }
-    assert!(rig.holds(&rescue(0)) && rig.pool.len() < 500, "{}", rig.pool.len());
-    rig.settle();
-    assert_eq!(rig.pool.len(), 2_002);
-}
-
-#[test]
 fn a_carrier_proves_what_its_own_pool_refuses() {
     let mut rig = Rig::new();
     rig.plant(&[spend([0]).fee_sat(900_000).build()]);
