@@ -15,8 +15,9 @@ use tokio::runtime::Handle;
 
 use crate::core_times::CoreTimes;
 use crate::restart::restart_if_wanted;
-use crate::workers::{SHARED_HOST_NICENESS, give_way};
 
+/// Fifty neighbours that verify a herd then weigh about as much as six threads of the operator that is sending it.
+pub(crate) const SHARED_HOST_NICENESS: u8 = 10;
 /// Each submission keeps the loop in the foreground for this long, up to the time in which a herd must be delivered.
 const PER_SUBMISSION: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
 /// The background's wait for cores is judged this often.
@@ -117,6 +118,13 @@ pub(crate) fn alternate<T: Send>(state: &mut T, work: fn(&mut T, Shift) -> Contr
         && work(state, Shift::Background).is_continue()
         && work(state, Shift::Foreground).is_continue()
     {}
+}
+
+/// Lowers the calling thread's priority. Only Linux keeps one for each thread.
+pub(crate) fn give_way(niceness: u8) {
+    if cfg!(target_os = "linux") && niceness > 0 {
+        _ = rustix::process::nice(niceness.into());
+    }
 }
 
 #[cfg(test)]

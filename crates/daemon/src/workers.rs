@@ -6,7 +6,7 @@ use std::{io, thread};
 use ferro_node::Urgency;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::shifts::Shift;
+use crate::shifts::{SHARED_HOST_NICENESS, Shift, give_way};
 
 /// For the jobs of the main runtime, which are the usual ones.
 const MAX_WORKERS: usize = 4;
@@ -16,8 +16,6 @@ const MAX_BACKGROUND_WORKERS: usize = 2;
 const MAX_UPKEEP_WORKERS: usize = 2;
 /// Where cores are short, these get a tenth of a main loop's share, so that all tips move first.
 const BACKGROUND_NICENESS: u8 = 10;
-/// Fifty neighbours that verify a herd then weigh about as much as six threads of the operator that is sending it.
-pub(crate) const SHARED_HOST_NICENESS: u8 = 10;
 
 /// The main loop cannot keep more busy.
 const MAX_VERIFYING_THREADS: usize = 16;
@@ -87,11 +85,4 @@ pub(crate) fn verifying_threads() -> usize {
 /// What the setting `gossip_verifiers` comes to.
 pub(crate) fn gossip_threads(setting: u8) -> usize {
     if setting == 0 { verifying_threads() } else { verifying_threads().min(setting.into()) }
-}
-
-/// Lowers the calling thread's priority. Only Linux keeps one for each thread.
-pub(crate) fn give_way(niceness: u8) {
-    if cfg!(target_os = "linux") && niceness > 0 {
-        _ = rustix::process::nice(niceness.into());
-    }
 }
