@@ -4,6 +4,7 @@ mod deadlines;
 mod endings;
 mod forks;
 mod losses;
+mod merges;
 mod orders;
 mod parents;
 mod repeats;

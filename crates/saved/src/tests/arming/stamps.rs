@@ -108,11 +108,11 @@ fn a_stand_in_s_calls_follow_those_since_its_backup_although_a_clock_was_once_fa
 }
 
 impl Rig {
-    fn clock(&self) -> Timestamp {
+    pub(super) fn clock(&self) -> Timestamp {
         Timestamp((self.now + self.skew).as_micros())
     }
 
-    fn repeats_behind(&self, lead: Lead) -> Vec<Vec<u8>> {
+    pub(super) fn repeats_behind(&self, lead: Lead) -> Vec<Vec<u8>> {
         let mut snapshot = self.saved.snapshot_behind(lead);
         snapshot.keep_repeats(lead).unwrap();
         Self::bytes_of(&snapshot)
