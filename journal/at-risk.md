@@ -30,7 +30,7 @@ The node cannot know what a justice pays: its parent is the revoked state, which
 - **A miss is checked against the chain first.** The block at the deadline may have the record, and its reconciliation be far off.
 - **A miss fails `ferro status`, and not `/health`.** A balancer would otherwise take every member away from the wallet that wants to pay more.
 - **A repeat keeps its label.** A Lightning node sends its transactions again by itself, and knows of none.
-- **So does a bump, with the deadline**, if it keeps one of the record's transactions or spends all its coins. Otherwise a payment from the fee coin would miss a justice's deadline. A lone transaction that swaps its fee coin must name both again, and so must the bump of a record that is still armed.
+- **So does a bump, with the deadline**, if it keeps one of the record's transactions or spends all its coins. Otherwise a payment from the fee coin would miss a justice's deadline. A claim that swaps its fee coin looks like such a payment by its coins alone. It counts as a bump if it has the same first input and first output script, or spends from the parent that an armed record awaited. The bump of a record that is still armed takes both from the row.
 - **The fee is stored**, in about six bytes. The chain forgets the coins' values once they are spent.
 - **A member of f7429a71 cannot read either**, so its group drops them. Refusing a rescue for its label would be worse.
 

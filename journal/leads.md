@@ -40,7 +40,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - [Builders that are all full](full-builders.md#when-all-are-full) do not drain among 12,000 simulated nodes, nor did three real ones in one run of seven.
 - A restarted builder takes [18 s to get 9,600 couriers back](crowded-builder.md).
 - `one-honest-peer` is [slower with the feed](feed.md), and so is a cut with several builders on each side.
-- `delivery_model.py` fails seeds 9101 (`ordinary`) and 9111 (`island`) as `no-climb`. Only a side member is refused there, which the specification now allows, so the judge is out of date.
 - Instrumented for a profile, `ferro bench-saved --group` ended with error -20 in three runs of three. A release build passed its one run.
 
 ## Open after the run of 7,404 nodes

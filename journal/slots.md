@@ -19,7 +19,7 @@ Two states of one channel were armed as timed closes, and the older confirmed. T
 
 - **A higher sequence is refused once the old state is due.** A wallet revokes on the acknowledgement, and by then a node that has since been deposed may have published.
 - **A group logs that a state is due before it shows it**, since [the next leader may lack the blocks](bugs/trailing-leader-takes-the-state-after-a-public-one.md). That release is a tombstone of a kind that was there, so the format stays. The price is that a group which can commit nothing fires no slot. To log the fired record first would have needed a record that is saved but not offered.
-- **A higher sequence is also refused while a bump offers the old state.** The first version [missed that](bugs/bump-of-a-fired-state-frees-its-slot.md).
+- **A higher sequence is also refused while a bump offers the old state.** The first version [missed that](bugs/bump-of-a-fired-state-frees-its-slot.md), and the second missed [an early close](bugs/early-close-frees-its-slot.md).
 - **The highest sequence is kept as a tombstone.** So it outlasts an abandonment, travels in backups, and falls under the cap on tombstones.
 - **A full quota lets a state replace one that is no smaller.** Otherwise the channel would stop.
 - **Two timed spends of a coin are refused without slots**, so that nobody meets this by accident. Two slots may share a fee coin.

@@ -8,12 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-735 of 761 are fixed, and 13 are physical limits.
+736 of 761 are fixed, and 13 are physical limits.
 
 ## Open
 
 - If a clock was once fast and you merge two stores a second time, a disarming from before the first merge can end a later arming. After such a merge, arm again what was armed since the first. ([Details](second-merge-drops-a-later-arming.md))
-- If you submit a slot's commitment yourself before it fires, a higher `sequence` is still acknowledged. Revoke no state that you have submitted. ([Details](early-close-frees-its-slot.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
@@ -320,7 +319,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
-| [early-close-frees-its-slot](early-close-frees-its-slot.md) | 2 | wrong answer | **open** |
+| [early-close-frees-its-slot](early-close-frees-its-slot.md) | 2 | wrong answer | fixed |
 | [electrum-denies-a-broadcast-in-doubt](electrum-denies-a-broadcast-in-doubt.md) | 2 | wrong answer | fixed |
 | [estimate-paid-by-weight-is-refused](estimate-paid-by-weight-is-refused.md) | 2 | wrong answer | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |

@@ -257,6 +257,9 @@ impl Saved {
                 Err(error) => return self.calls.fail_at_once(id, &request, error),
             }
         }
+        if let Some(bumped) = self.watcher.bumped_by(&request, owner, &self.reconciler, cx) {
+            sequence.armed = Some(bumped);
+        }
         self.calls.handle_request(id, request, sequence, &mut self.reconciler, cx);
     }
 

@@ -140,9 +140,12 @@ pub(crate) struct Fired {
     pub index: u64,
 }
 
-/// The armed rows that an abandonment names, as they were when it arrived.
+/// The armed rows that a call bears on, as they were when it arrived.
 #[derive(Clone, Debug, Default)]
 pub struct ArmedRows {
+    /// Those with a memo that a submission may bump.
+    pub(crate) bumped: Vec<Fired>,
+    /// Those that an abandonment names.
     pub(crate) fired: Vec<Fired>,
     /// That of one of them.
     pub(crate) premise: Option<Premise>,

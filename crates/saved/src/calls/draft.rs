@@ -1,14 +1,13 @@
 //! The first step of a call: its dry run, and the record that it would save. No record changes here.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use ferro_chain::{Tx, Txid};
 use ferro_pool::MemberOutcome;
 use ferro_pool::blockers::Subject;
 use ferro_wire::courier::Priority;
 
+use super::bequest::{inherit_memo, rivals_of};
 use super::horizon::Horizon;
 use super::pairing::Paired;
 use super::relations::{Relations, live_rivals};
@@ -128,7 +127,11 @@ impl PendingRecord {
         let ended = ended.filter_map(|old| old.wanted_slot(&reconciler.records.catalog));
         // No bump fails for a label that cannot be read.
         let ended = ended.filter_map(|slot| reconciler.records.get(slot).ok());
-        inherit_memo(&mut draft.body.record, ended, cx);
+        // One that adds a coin ends nothing, and stays beside its rival.
+        let is_first = draft.relations.repeats.is_none();
+        let rivals = is_first.then(|| rivals_of(&draft.body.record, &reconciler.records));
+        let earlier = ended.chain(rivals.into_iter().flatten());
+        inherit_memo(&mut draft.body.record, earlier, horizon.bumped_rows(), cx);
         cx.fit_record_to_group(&mut draft.body.record);
         Ok(draft)
     }
@@ -420,29 +423,6 @@ pub(super) fn keep_memo(record: &mut Record, (old, is_wanted): (&Record, bool), 
         let own = record.memo.as_deref().cloned().unwrap_or_default();
         record.memo = own.over(&Memo { deadline, ..memo.clone() }).shared();
     }
-}
-
-/// Gives a bump the label and the deadline that it does not say anew, from the most urgent record that it carries on.
-/// It does so if it keeps one of that record's transactions, or spends all of its coins. One that only takes its fee
-/// coin does another job.
-fn inherit_memo(record: &mut Record, ended: impl Iterator<Item = Arc<Record>>, cx: &Context<'_>) {
-    if record.kind() == RecordKind::Abandonment {
-        return;
-    }
-    let coins =
-        LazyCell::new(|| BTreeSet::from_iter(record.submitted_txs().flat_map(Tx::outpoints)));
-    let is_carried_on = |old: &Record| {
-        old.names().any(|txid| record.names().any(|own| own == txid))
-            || old.package(0).flat_map(Tx::outpoints).all(|coin| coins.contains(&coin))
-    };
-    let noted = ended.filter(|old| old.memo.is_some() && is_carried_on(old));
-    let memos = noted.map(|old| (old.due_height(cx), old.label()));
-    let Some((height, label)) = memos.min_by_key(|(height, _)| height.unwrap_or(u32::MAX)) else {
-        return;
-    };
-    let deadline = height.filter(|_| record.kind() != RecordKind::Ladder).map(Deadline::Height);
-    let own = record.memo.as_deref().cloned().unwrap_or_default();
-    record.memo = own.over(&Memo { label, deadline, ..Memo::default() }).shared();
 }
 
 /// Where an imported ladder stands, if it repeats one that is here.

@@ -210,7 +210,7 @@ impl Fired {
         Body::new(self.record(self.fuse.armed_at, 0), Default::default())
     }
 
-    fn record(&self, timestamp: Timestamp, deadline_height: u32) -> Record {
+    pub(super) fn record(&self, timestamp: Timestamp, deadline_height: u32) -> Record {
         let terms = Terms::of_children(&self.children, deadline_height);
         Record {
             goal: self.goal,

@@ -129,6 +129,11 @@ impl Horizon<'_> {
         Record { after, premise, ..Record::new(timestamp, terms, members) }
     }
 
+    /// The armed rows whose memos a submission may keep.
+    pub fn bumped_rows(&self) -> &[Fired] {
+        self.position.armed.as_ref().map_or(&[], |armed| &armed.bumped)
+    }
+
     /// Whether an abandonment has work to do although it finds no record. A call that was made earlier may still be on
     /// its way here, or it ends an armed record. It stops if that is of a later call.
     pub fn needs_tombstone(

@@ -13,6 +13,7 @@
 
 pub(super) mod anteroom;
 mod apply;
+pub(crate) mod bequest;
 mod direct;
 mod draft;
 mod effects;

@@ -22,7 +22,7 @@ pub struct Sequence {
     pub batch: Option<BatchId>,
     /// Without this, a call is later than all that is saved.
     pub routing: Option<Routing>,
-    /// What an abandonment finds armed. The saved packages fill this in.
+    /// What it finds armed. The saved packages fill this in.
     pub armed: Option<Box<ArmedRows>>,
     /// What its wallet says of a submission or an arming.
     pub memo: Option<Arc<Memo>>,

@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::tests::*;
-use crate::{AtRisk, Deadline, EventKind, Hazard, LadderSubmission, Memo, RiskQuery};
+use crate::{Arming, AtRisk, Deadline, EventKind, Hazard, LadderSubmission, Memo, RiskQuery};
 
 fn relay_at(sat_per_vbyte: i64) -> Rig {
     Rig { going_price: Some(FeeRate::new(sat_per_vbyte, 1)), ..Rig::new(Limits::default()) }
@@ -181,6 +181,74 @@ fn a_bump_keeps_the_label_and_the_deadline_and_a_payment_from_the_fee_coin_does_
                 let submission = Submission { txs, max_feerate: None, by_courier: true };
                 rig.save_noted(Request::Submit(submission), memo);
             }
+            rig.going_price = Some(FeeRate::new(500, 1));
+            rig.run_for(Duration::from_secs(5));
+            let listed = rig.at_risk().into_iter().map(|it| it.warning);
+            let listed = Vec::from_iter(listed.map(|it| (it.label, it.deadline_height)));
+            assert_eq!(listed, [(label.parse().ok(), deadline_height)]);
+        }
+    }
+}
+
+#[test]
+fn a_claim_that_swaps_its_fee_coin_keeps_its_label_and_a_payment_from_that_coin_does_not() {
+    for (kept, label) in [(0, "ours"), (1, "")] {
+        for mut rig in [relay_at(1), Rig::leader()] {
+            rig.submit_noted(&spend(&[coin(0), coin(1)], 700).build(), memo("ours", Some(9)));
+            rig.submit_noted(&spend(&[coin(kept), coin(2)], 5_000).build(), Memo::default());
+            rig.going_price = Some(FeeRate::new(500, 1));
+            rig.run_for(Duration::from_secs(5));
+            let listed = rig.at_risk().into_iter().map(|it| it.warning);
+            let listed = Vec::from_iter(listed.map(|it| (it.label, it.deadline_height)));
+            let bump = (label.parse().ok(), (kept == 0).then_some(9));
+            assert_eq!(listed, [("ours".parse().ok(), Some(9)), bump]);
+        }
+    }
+}
+
+#[test]
+fn the_bump_of_a_record_that_is_still_armed_keeps_its_label_and_its_deadline() {
+    let cheat = spend(&[coin(0)], 200).build();
+    let justice =
+        |fee_coin, fee_sat| spend(&[Utxo::of(&cheat, 0), coin(fee_coin)], fee_sat).build();
+    let sweep = |fee_sat| spend(&[coin(0), coin(1)], fee_sat);
+    let cases = [
+        (
+            justice(1, 700),
+            vec![cheat.clone(), justice(1, 5_000)],
+            Deadline::Blocks(8),
+            ("ours", Some(9)),
+        ),
+        (
+            sweep(700).lock_time(5).build(),
+            vec![sweep(5_000).build()],
+            Deadline::Height(9),
+            ("ours", Some(9)),
+        ),
+        (
+            sweep(700).lock_time(5).build(),
+            vec![spend(&[coin(1)], 5_000).build()],
+            Deadline::Height(9),
+            ("", None),
+        ),
+    ];
+    for (armed, txs, deadline, (label, deadline_height)) in cases {
+        for mut rig in [relay_at(1), Rig::leader()] {
+            let txs = txs.clone();
+            let arming = Arming {
+                txs: vec![armed.clone()],
+                ladder: None,
+                rung_is_goal: false,
+                funding: None,
+            };
+            let armed = arming.vet(&rig.pool, &rig.chain).unwrap().unwrap();
+            let memo = Memo { deadline: Some(deadline), ..memo("ours", None) }.shared();
+            let sequence = Sequence { memo, ..Sequence::default() };
+            rig.with(|saved, cx| saved.handle_arming(CallId(0), armed, sequence, cx));
+            rig.reply(CallId(0));
+            rig.run_for(Duration::from_secs(1));
+            let submission = Submission { txs, max_feerate: None, by_courier: true };
+            rig.save_noted(Request::Submit(submission), Memo::default());
             rig.going_price = Some(FeeRate::new(500, 1));
             rig.run_for(Duration::from_secs(5));
             let listed = rig.at_risk().into_iter().map(|it| it.warning);

@@ -16,6 +16,7 @@ use ferro_wire::Reader;
 use super::armed::{Armed, Arming};
 use super::row::{Item, Key, Removal, Row};
 use super::table::{Table, read};
+use crate::calls::bequest::state_of;
 use crate::context::Context;
 use crate::disk::Store;
 use crate::reached::Reached;
@@ -87,9 +88,15 @@ impl<'a> Vetting<'a> {
         }
         let is_lower =
             |other: &Claim| other.key(armed.owner) == key && other.sequence < claim.sequence;
+        let catalog = &self.records.catalog;
+        let is_offered = |txid: &Txid| {
+            let mut holders = catalog.find(Subject::Tx(*txid));
+            holders.any(|(_, it)| it.is_wanted() && it.submitter == armed.owner)
+        };
         for old in rows.iter().filter_map(|(_, row)| row.item.armed()) {
             let is_due = |arming: Arming| {
                 arming.missing_parents(self.pool, self.chain).is_empty() && !self.is_locked(&arming)
+                    || state_of(&arming.txs, old.funding).any(|txid| is_offered(&txid))
             };
             if old.memo.claim.as_ref().is_some_and(is_lower)
                 && old.id() != id
@@ -99,14 +106,9 @@ impl<'a> Vetting<'a> {
                 return Ok(Some(BadClaim::Fired(name_of(old))));
             }
         }
-        let catalog = &self.records.catalog;
-        for (slot, entry) in catalog.find(Subject::Tx(key)) {
+        // A later bump has no slot, and goes on offering the state of the record that it has ended.
+        for (slot, _) in catalog.find(Subject::Tx(key)) {
             let fired = self.records.get(slot)?;
-            // A bump has no slot, and goes on offering the state of the record that it has ended.
-            let is_offered = |txid: &Txid| {
-                let mut holders = catalog.find(Subject::Tx(*txid));
-                holders.any(|(_, it)| it.is_wanted() && it.submitter == entry.submitter)
-            };
             if fired.memo.as_ref().and_then(|memo| memo.claim.as_ref()).is_some_and(is_lower)
                 && let Some(txid) = fired.txids(0).filter(is_offered).last()
             {

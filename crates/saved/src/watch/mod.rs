@@ -16,6 +16,7 @@
 mod adoption;
 mod armed;
 mod armed_page;
+mod bumps;
 mod census;
 mod changes;
 mod claims;

@@ -15,9 +15,13 @@ impl Rig {
     }
 
     fn begin_claim_of(&mut self, tx: &Tx, sequence: u64) {
+        self.begin_claim_by(package(tx), sequence);
+    }
+
+    fn begin_claim_by(&mut self, arming: Arming, sequence: u64) {
         // The ledger's rules have no slots.
         self.audit = None;
-        let armed = package(tx).vet(&self.pool, &self.chain).unwrap().unwrap();
+        let armed = arming.vet(&self.pool, &self.chain).unwrap().unwrap();
         let claim = Some(Claim { slot: "close".parse().unwrap(), sequence });
         let sequence =
             Sequence { memo: Memo { claim, ..Memo::default() }.shared(), ..Sequence::default() };
@@ -178,5 +182,36 @@ fn the_next_state_is_taken_until_the_old_one_is_due() {
         assert!(matches!(rig.claim(2), Reply::Watching(Ok(_))));
         rig.mine(&[]);
         assert!(matches!(rig.claim(3), Reply::Misarmed(BadClaim::Fired(_))));
+    }
+}
+
+#[test]
+fn the_next_state_is_refused_once_its_wallet_has_submitted_the_old_one() {
+    let commitment = spend(&[coin(0)], 200).build();
+    let child = |fee_coin, fee_sat| spend(&[Utxo::of(&commitment, 0), coin(fee_coin)], fee_sat);
+    // With the other fee coin the armed row stays.
+    for (fee_coin, is_armed_first) in [(1, true), (2, true), (2, false)] {
+        for mut rig in lone_and_leader() {
+            let close = |rig: &mut Rig, fee_sat| {
+                let txs = vec![commitment.clone(), child(fee_coin, fee_sat).build()];
+                rig.answer(Request::Submit(Submission {
+                    txs,
+                    max_feerate: None,
+                    by_courier: true,
+                }));
+                rig.finish();
+            };
+            (!is_armed_first).then(|| close(&mut rig, 2_000));
+            let txs = vec![commitment.clone(), child(1, 1_000).lock_time(50).build()];
+            rig.begin_claim_by(Arming { txs, ..package(&commitment) }, 1);
+            assert!(matches!(rig.reply(CallId(0)), Reply::Watching(Ok(_))));
+            for fee_sat in [3_000, 9_000] {
+                is_armed_first.then(|| close(&mut rig, fee_sat));
+                assert!(matches!(rig.claim(2), Reply::Misarmed(BadClaim::Fired(_))), "{fee_coin}");
+            }
+            rig.answer(Request::Abandon(commitment.txid()));
+            rig.finish();
+            assert!(matches!(rig.claim(2), Reply::Watching(Ok(_))), "{fee_coin}");
+        }
     }
 }

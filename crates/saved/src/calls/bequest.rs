@@ -1,0 +1,83 @@
+//! What a bump keeps of the memos of the records, saved or still armed, that it carries on.
+
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ferro_chain::{OutPoint, Tx, Txid};
+
+use super::relations::spenders;
+use crate::context::Context;
+use crate::record::{Fired, Record, RecordKind};
+use crate::records::Records;
+use crate::supersede::beats_a_member;
+use crate::{Deadline, Memo};
+
+/// In a loop of bumps with fresh coins, each would otherwise go through all before it.
+const MAX_SEEN_RIVALS: usize = 64;
+const MAX_READ_RIVALS: usize = 4;
+
+/// Gives a call the label and the deadline that it does not say anew, from the most urgent record that it carries on.
+/// If it shows the state of an armed slot, it also keeps that slot taken.
+pub(super) fn inherit_memo(
+    record: &mut Record,
+    earlier: impl Iterator<Item = Arc<Record>>,
+    armed: &[Fired],
+    cx: &Context<'_>,
+) {
+    if record.kind() == RecordKind::Abandonment {
+        return;
+    }
+    let shows = |txid: Txid| record.names().any(|own| own == txid);
+    let showing = armed.iter().filter(|it| state_of(&it.txs, it.fuse.funding).any(shows));
+    let claim = showing.filter_map(|it| it.memo.as_ref()?.claim.clone()).next();
+    let armed = armed.iter().map(|it| it.record(it.fuse.armed_at, it.fuse.counted_from(&[], 0)));
+    let armed = armed.map(Arc::new).filter(|it| takes_stake(record, it));
+    let coins = LazyCell::new(|| record.submitted_txs().flat_map(Tx::outpoints).collect());
+    let earlier = earlier.filter(|old| old.memo.is_some() && carries_on((record, &coins), old));
+    let memos = earlier.chain(armed).map(|old| (old.due_height(cx), old.label()));
+    let (height, label) =
+        memos.min_by_key(|(height, _)| height.unwrap_or(u32::MAX)).unwrap_or_default();
+    let deadline = height.filter(|_| record.kind() != RecordKind::Ladder).map(Deadline::Height);
+    let kept = Memo { label, deadline, claim, fee_sat: None };
+    if kept != Memo::default() {
+        record.memo = record.memo.as_deref().cloned().unwrap_or_default().over(&kept).shared();
+    }
+}
+
+/// Some of its account's open records that a call double-spends.
+pub(super) fn rivals_of(record: &Record, records: &Records) -> Vec<Arc<Record>> {
+    let coins = record.package(0).flat_map(Tx::outpoints);
+    let found = coins.flat_map(|coin| spenders(coin, &records.catalog).take(MAX_SEEN_RIVALS));
+    let open =
+        found.filter(|(_, it)| it.is_wanted() && it.is_open() && it.submitter == record.submitter);
+    let slots = BTreeSet::from_iter(open.map(|(slot, _)| slot)).into_iter().take(MAX_READ_RIVALS);
+    slots
+        .filter_map(|slot| records.get(slot).ok())
+        .filter(|old| beats_a_member(record, old))
+        .collect()
+}
+
+/// Those of a slot's transactions that are its channel's state. The others may only pay its fees.
+pub(crate) fn state_of(txs: &[Tx], funding: Option<OutPoint>) -> impl Iterator<Item = Txid> {
+    let closes = move |tx: &Tx| tx.outpoints().any(|coin| Some(coin) == funding);
+    let has_close = txs.iter().any(closes);
+    txs.iter().filter(move |tx| !has_close || closes(tx)).map(Tx::txid)
+}
+
+/// A call that only takes a record's fee coin does another job.
+fn carries_on((record, coins): (&Record, &BTreeSet<OutPoint>), old: &Record) -> bool {
+    // A claim that swaps its fee coin still begins with the same input, and pays to the same place.
+    let is_alike = |one: &Tx, other: &Tx| {
+        one.outpoints().next() == other.outpoints().next()
+            && one.output(0).map(|it| it.script) == other.output(0).map(|it| it.script)
+    };
+    old.names().any(|txid| record.names().any(|own| own == txid))
+        || old.package(0).flat_map(Tx::outpoints).all(|coin| coins.contains(&coin))
+        || old.package(0).any(|tx| record.submitted_txs().any(|own| is_alike(own, tx)))
+        || takes_stake(record, old)
+}
+
+fn takes_stake(record: &Record, old: &Record) -> bool {
+    old.fuse.as_ref().is_some_and(|fuse| record.may_end_armed(old, &fuse.awaited))
+}
