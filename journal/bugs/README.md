@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-736 of 761 are fixed, and 13 are physical limits.
+737 of 762 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -259,6 +259,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [arming-a-saved-package-ends-a-later-ladder](arming-a-saved-package-ends-a-later-ladder.md) | 2 | lost data | fixed |
 | [arming-again-overwrites-the-lighter-witness](arming-again-overwrites-the-lighter-witness.md) | 2 | lost data | fixed |
+| [bump-leaves-a-parent-to-a-conflicted-record](bump-leaves-a-parent-to-a-conflicted-record.md) | 2 | lost data | fixed |
 | [example-drops-a-refused-close](example-drops-a-refused-close.md) | 2 | lost data | fixed |
 | [invalidation-is-forgotten](invalidation-is-forgotten.md) | 2 | lost data | fixed |
 | [one-fellow-wipes-the-only-chain](one-fellow-wipes-the-only-chain.md) | 2 | lost data | fixed |

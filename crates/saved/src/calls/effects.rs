@@ -1,6 +1,6 @@
 //! What a call comes to once it is judged: records to save, and records to end.
 
-use super::draft::{PendingRecord, Then};
+use super::draft::{PendingRecord, Then, imported_progress};
 use super::order::is_later_than;
 use super::relations::Handle;
 use super::revival::revived;
@@ -11,7 +11,7 @@ use crate::catalog::Entry;
 use crate::context::Context;
 use crate::disk::format::{Body, RecordState, Serial};
 use crate::reconciler::Reconciler;
-use crate::record::{Record, RecordKind};
+use crate::record::{Record, RecordKind, Terms};
 use crate::remainder::Survivors;
 
 /// One record to save.
@@ -80,22 +80,32 @@ fn save_parts(
     cx: &Context<'_>,
 ) -> Result<(), StorageError> {
     let catalog = &reconciler.records.catalog;
-    while let Some(part) = parts.pop() {
+    while let Some(mut part) = parts.pop() {
         let own = Entry::new(Serial(0), &part.record, 0);
         let is_later = |it: &Entry| is_later_than(it, (&part.record, &own), &reconciler.records);
         let survey = Survey::of(&part.record, &is_later, reconciler, cx)?;
-        if survey.copy.is_some_and(|copy| catalog[copy].is_wanted())
+        let copy = survey.copy.filter(|copy| catalog[*copy].is_wanted());
+        // What a conflict has left of another record would end with that one, so this part takes its place.
+        let is_tied = |copy: &Record| {
+            copy.whole.is_some() && part.record.whole.is_none() && copy.timestamp != whole.timestamp
+        };
+        let held = copy.map(|copy| reconciler.records.get(copy)).transpose()?;
+        if held.as_deref().is_some_and(|held| !is_tied(held))
             || saves.iter().any(|other| other.body.record.is_same(&part.record))
         {
             continue;
         }
         match survey.ending(&part, reconciler, cx)? {
             Some((_, smaller)) => parts.extend(smaller),
-            None => saves.push(Save {
-                record_state: whole_state.of_part(whole, &part.record),
-                body: part,
-                repeats: survey.relations(catalog).repeats,
-            }),
+            None => {
+                let mut record_state = whole_state.of_part(whole, &part.record);
+                record_state.progress = imported_progress(record_state, copy, reconciler);
+                if held.is_some_and(|held| held.kind() == RecordKind::Package) {
+                    part.record.terms = Terms::Package;
+                }
+                let repeats = survey.relations(catalog).repeats;
+                saves.push(Save { record_state, body: part, repeats });
+            }
         }
     }
     Ok(())

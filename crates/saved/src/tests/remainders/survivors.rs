@@ -185,3 +185,30 @@ fn a_bump_of_a_conflicted_record_ends_what_it_beats_in_the_remainder() {
     rig.submit(&[&spend(&[coin(0), coin(1)], 20_000).build()]).unwrap();
     assert_eq!([&parent, &child].map(|tx| rig.state(tx)), [None; 2]);
 }
+
+#[test]
+fn a_parent_that_a_bump_has_left_outlasts_a_conflicted_record_that_has_it_too() {
+    for mut rig in [Rig::new(Limits::default()), Rig::leader()] {
+        let [parent, child, _] = family();
+        let with = |coins: &[Utxo], fee_sat| spend(coins, fee_sat).build();
+        let other = with(&[Utxo::of(&parent, 0), coin(1), coin(2)], 9_000);
+        let bump = with(&[coin(1)], 20_000);
+        let rest = |rig: &mut Rig| {
+            (0..3).for_each(|_| if rig.log.is_some() { rig.commit() } else { rig.settle() })
+        };
+        let call = |rig: &mut Rig, txs: &[&Tx]| {
+            let txs = Vec::from_iter(txs.iter().copied().cloned());
+            rig.answer(Request::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+            rest(rig);
+        };
+        call(&mut rig, &[&parent, &child]);
+        call(&mut rig, &[&parent, &other]);
+        rig.mine(&[&with(&[coin(2)], 0)]);
+        rest(&mut rig);
+        call(&mut rig, &[&bump]);
+        assert_eq!(rig.state(&child), None);
+        rig.abandon_now(&other);
+        rest(&mut rig);
+        assert!(rig.offers_after_a_restart(&parent));
+    }
+}
