@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** seeds 940010 and 950008 of [the random histories](../runs/histories.md)
 - **Cases:** `a_split_does_not_bring_an_armed_ladders_deadline_forward`
-- **Tests:** `a_confirmation_that_the_builders_may_have_undone_is_doubted_for_ten_seconds`, `that_doubt_costs_no_deadline_where_blocks_are_fast`
+- **Tests:** `a_confirmation_that_the_builders_may_have_undone_is_doubted_for_ten_seconds`, `that_doubt_costs_no_deadline_where_blocks_are_fast`, `builders_that_pass_the_last_blocks_in_one_switch_do_not_end_that_doubt`
 
 ## How it showed
 
@@ -29,4 +29,4 @@ While most builders are above the node's tip, `update_deadline` treats every con
 
 A node that hears the builders and gets no block shows the top rung up to 10 s, or one block, later than it did. It can miss a deadline by this only if it first hears of the last block but one, gets no block, and the last one is made within those 10 s. The same holds for [an unconfirmed parent](cut-brings-an-armed-deadline-forward.md).
 
-It still pays early if the winning branch takes more than 10 s to reach it, or if it hears them come to that last block before it has the branch.
+It still pays early if the winning branch takes more than 10 s to reach it, or if it hears them come to that last block before it has the branch. Seed 732007 did that with no new block: the builders named heights 4 and 5 as they switched, 0.1 s before the relay had their branch, and a justice went from its first rung to its fortieth. So heights that are heard within one second now count as one.

@@ -23,6 +23,8 @@ use crate::record::{Record, RecordKind};
 
 /// How long a ladder waits for a block that would tell whether its top rung is due. That rung has two blocks.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// Builders that name several heights within this time are switching to a branch, and not making blocks.
+const SWITCH: Duration = Duration::from_secs(1);
 
 /// The fired ladders whose deadlines can move with each block, since what they count from is not surely confirmed.
 #[derive(Default)]
@@ -66,6 +68,9 @@ impl Reconciler {
         }
         let since = old.filter(|old| old.earliest_height == earliest_height);
         let since = since.and_then(|old| old.pressing_since);
+        let since = since.map(|(at, height)| {
+            (at, if cx.clock.now < at + SWITCH { reached_height } else { height })
+        });
         let pressing_since = (reached_height.saturating_add(BLOCKS_ON_TOP) >= earliest_height)
             .then(|| since.unwrap_or((cx.clock.now, reached_height)));
         let has_come_to_last_block = pressing_since.is_some_and(|(_, height)| {

@@ -71,6 +71,18 @@ fn a_confirmation_that_the_builders_may_have_undone_is_doubted_for_ten_seconds()
 }
 
 #[test]
+fn builders_that_pass_the_last_blocks_in_one_switch_do_not_end_that_doubt() {
+    let (mut group, rungs) = cut_off_after_the_cheat(36);
+    (3..=6).for_each(|_| group.mine(Vec::new()));
+    group.run_ms(400);
+    group.mine(Vec::new());
+    group.run_ms(5_000);
+    assert_eq!(group.shown(&rungs), Some(1));
+    group.run_ms(10_000);
+    assert_eq!(group.shown(&rungs), Some(19));
+}
+
+#[test]
 fn that_doubt_costs_no_deadline_where_blocks_are_fast() {
     let (mut group, rungs) = cut_off_after_the_cheat(35);
     for _ in 3..=7 {
