@@ -1,6 +1,6 @@
 # A ledger of facts
 
-**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** Two of seven stages are built, and [half of the fourth](removals.md). The second is [one stamp for every call](one-stamp.md). The first is the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
+**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** Two of seven stages are built, and [half of the fourth](removals.md). **No code was written for stages 3, 5, 6 and 7, or for the rest of 4**, so [the reasons against them](#the-stages-to-come) are from reading alone. `saved` has grown meanwhile, by about 5,000 lines without its tests, with accounts, slots and labels among them. The second is [one stamp for every call](one-stamp.md). The first is the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
 
 ## The problem
 
@@ -151,7 +151,8 @@ The directory is `ferro data 3` by now, but its records are still of version 7, 
 | The rest of 4 | Climbs, endings and burials name a record by its serial in the log. A row that woke in place would need one, which is what its copy is. Released directories have those copies, so their code stays. |
 | 5 | A member of f7429a71 applies only the endings and remainders that an entry spells out. So a leader must write those until its group is upgraded, or hold every bump back until then. Released remainders stay as records, with all that finds their wholes. And since causes are forgotten, a standing must be stored in any case. The new code would come beside the old, and little could go. |
 | 6 | It needs 3 and 5. |
+| 7 | It needs 4 and 5. |
 
-So the order of the stages was a wrong guess. What would let code go is one conversion: a start, a restore and a group's upgrade turn every old record into facts, and the group logs nothing meanwhile. Stages 4 to 6 are then one change, which needs all the cases and an independent attack before it lands.
+So the order of the stages was a wrong guess. What would let code go is one conversion: a start, a restore and a group's upgrade turn every old record into facts, and the group logs nothing meanwhile. Stages 4 to 6 are then one change, which needs all the cases and an independent attack before it lands. It was not begun: no prototype shows that it would fit the budget, and the cures of bugs that lose data went first.
 
 The budget is 7,150 lines in place of 11,449. Users will notice four things. A merge from an unrelated store goes by stamps. A wrong clock can misorder a call that is made before a restore, if the key's directory was lost too. A stamp can be ahead of the clock, so no timer may read one. And a remainder is exported as its whole call.
