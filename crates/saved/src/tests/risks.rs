@@ -253,7 +253,12 @@ fn the_bump_of_a_record_that_is_still_armed_keeps_its_label_and_its_deadline() {
             rig.run_for(Duration::from_secs(5));
             let listed = rig.at_risk().into_iter().map(|it| it.warning);
             let listed = Vec::from_iter(listed.map(|it| (it.label, it.deadline_height)));
-            assert_eq!(listed, [(label.parse().ok(), deadline_height)]);
+            // A payment leaves the record armed.
+            let armed = label.is_empty().then(|| ("ours".parse().ok(), None));
+            assert_eq!(
+                listed,
+                Vec::from_iter([(label.parse().ok(), deadline_height)].into_iter().chain(armed))
+            );
         }
     }
 }

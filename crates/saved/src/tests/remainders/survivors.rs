@@ -192,7 +192,7 @@ fn a_parent_that_a_bump_has_left_outlasts_a_conflicted_record_that_has_it_too() 
         let [parent, child, _] = family();
         let with = |coins: &[Utxo], fee_sat| spend(coins, fee_sat).build();
         let other = with(&[Utxo::of(&parent, 0), coin(1), coin(2)], 9_000);
-        let bump = with(&[coin(1)], 20_000);
+        let bump = with(&[coin(1)], 5_000);
         let rest = |rig: &mut Rig| {
             (0..3).for_each(|_| if rig.log.is_some() { rig.commit() } else { rig.settle() })
         };
