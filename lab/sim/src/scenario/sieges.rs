@@ -25,15 +25,10 @@ impl Script for OneHonestPeer {
         let (dialled, mut honest) = draw_honest_links(stage);
         let mut order: Vec<usize> = (0..stage.network.nodes).collect();
         order.shuffle(&mut stage.rng);
-        let mut is_joined = joined_to(0, &honest);
-        while let Some((index, peer)) =
-            (order.iter().filter(|index| !is_joined[**index])).find_map(|&index| {
-                Some((index, *dialled[index].iter().find(|peer| is_joined[**peer])?))
-            })
-        {
-            honest[index] = peer;
-            is_joined = joined_to(0, &honest);
-        }
+        // A node that all others have dialled first has no link to move, so they must be joined to it.
+        let mut roots = 0..stage.network.nodes;
+        let is_whole = roots.any(|root| join_to(root, &mut honest, &dialled, &order));
+        assert!(is_whole, "no choice of honest links joins these nodes");
         besiege(stage, &honest, 0, |_| false);
         let builders = 0..stage.network.builders;
         let farthest = builders.map(|builder| longest_path(stage, builder, &honest)).max();
@@ -101,6 +96,18 @@ fn besiege(
             is_selective: is_selective(index),
         });
     }
+}
+
+/// Moves honest links, in this order of nodes, until no more can be joined to `root`. Says whether all are.
+fn join_to(root: usize, honest: &mut [usize], dialled: &[Vec<usize>], order: &[usize]) -> bool {
+    let mut is_joined = joined_to(root, honest);
+    while let Some((index, peer)) = (order.iter().filter(|index| !is_joined[**index]))
+        .find_map(|&index| Some((index, *dialled[index].iter().find(|peer| is_joined[**peer])?)))
+    {
+        honest[index] = peer;
+        is_joined = joined_to(root, honest);
+    }
+    !is_joined.contains(&false)
 }
 
 /// Which nodes are joined to `start` by honest links.

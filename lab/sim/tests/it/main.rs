@@ -112,6 +112,12 @@ fn relays_without_wallets_notice_a_siege_in_time() {
     assert_passes("one-honest-peer --nodes 120 --tx-per-s 20 --seconds 6 --seed 3");
 }
 
+/// All the others dial builder 1 before it has dialled any.
+#[test]
+fn a_builder_that_has_opened_no_link_is_reached_in_a_siege() {
+    assert_passes("one-honest-peer --nodes 24 --seconds 14 --tx-per-s 40 --seed 5");
+}
+
 /// Gossip let such spies name 88% of the sources.
 #[test]
 fn carriers_hide_a_payments_source_from_most_spies() {
