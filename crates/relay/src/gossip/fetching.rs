@@ -65,6 +65,8 @@ pub(super) struct Supplier {
     serial: u64,
     /// Offers have been dropped, and a pool sync must find them again.
     pub(super) has_shed: bool,
+    /// It has brought something that the pool took, first or not. One that is always just behind a push is no withholder.
+    has_delivered: bool,
 }
 
 /// A supplier with all that dealing with it needs, for the length of one call.
@@ -98,9 +100,9 @@ impl InFlight {
 
 impl Supplier {
     pub(super) fn new(is_stranger: bool, hasher: KeyedHasher) -> Self {
-        let (queue, parked, premature, serial, has_shed) = Default::default();
+        let (queue, parked, premature, serial, has_shed, has_delivered) = Default::default();
         let (window, judging) = (Window::new(is_stranger), HashMap::with_hasher(hasher));
-        Self { window, queue, parked, premature, judging, serial, has_shed }
+        Self { window, queue, parked, premature, judging, serial, has_shed, has_delivered }
     }
 
     /// The requests that have no verdict yet, in no order.
@@ -171,7 +173,7 @@ impl Fetcher<'_, '_> {
     pub(super) fn note_fed(&mut self, txs: &[Tx], accepted: Option<&Accepted>) {
         let members = accepted.iter().flat_map(|accepted| &accepted.members);
         let added = members.filter(|member| member.standing == MemberOutcome::Added).count() as u64;
-        self.supplier.window.note_answer(true);
+        self.note_delivered();
         self.stats.bodies += txs.len() as u64;
         self.stats.duplicate_bodies += txs.len() as u64 - added;
         self.stats.accepted += added;
@@ -268,10 +270,8 @@ impl Fetcher<'_, '_> {
                 } else if self.must_wait(want, record) {
                     self.supplier.parked.push(*want);
                 } else if let Some(want) = self.question(*want) {
-                    self.in_flight.asked.insert(
-                        want.offer.id.prefix,
-                        (link, record, self.neighbour.stats.accepted > 0),
-                    );
+                    let asked = (link, record, self.supplier.has_delivered);
+                    self.in_flight.asked.insert(want.offer.id.prefix, asked);
                     let request = self.supplier.window.open(want, now);
                     self.supplier.window.owed.push_back(request);
                 }
@@ -375,7 +375,7 @@ impl Fetcher<'_, '_> {
         if request.want.scope.is_none() && self.is_recent(&request.want) {
             self.stats.duplicate_bodies += txs.len() as u64;
             self.neighbour.stats.wasted_bytes += bytes_of(&txs);
-            self.supplier.window.note_answer(true);
+            self.note_delivered();
             return self.close(&request);
         }
         self.supplier.serial += 1;
@@ -393,8 +393,13 @@ impl Fetcher<'_, '_> {
         self.supplier.window.close(request, !self.supplier.queue.is_empty(), self.cx.clock.now);
     }
 
-    fn note_accepted(&mut self, verdict: &Verdict, accepted: &Accepted, want: Option<Want>) {
+    fn note_delivered(&mut self) {
         self.supplier.window.note_answer(true);
+        self.supplier.has_delivered = true;
+    }
+
+    fn note_accepted(&mut self, verdict: &Verdict, accepted: &Accepted, want: Option<Want>) {
+        self.note_delivered();
         let is_listed = want.is_some_and(|want| want.source == Source::Sync);
         self.stats.listed_finds += u64::from(is_listed && accepted.has_added());
         if self.neighbour.is_stranger() {

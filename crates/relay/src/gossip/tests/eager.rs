@@ -73,6 +73,22 @@ fn invitations_end_when_there_is_a_choice_of_links() {
     assert!(mesh.closed.is_empty() && mesh.paused.is_empty());
 }
 
+/// The new links' first pages find nothing, and what is asked of them comes just after the old links' pushes.
+#[test]
+fn invitations_end_even_if_the_new_links_are_never_first() {
+    let mut mesh = Mesh::line(4);
+    run_traffic(&mut mesh, &[0, 1, 2, 3], 0);
+    [(0, 2), (0, 3), (1, 3)].into_iter().for_each(|(from, to)| mesh.link(from, to));
+    mesh.run_ms(1_000);
+    run_traffic(&mut mesh, &[0, 1, 2, 3], 1_000);
+    let copies = |mesh: &Mesh| -> u64 {
+        mesh.members.iter().map(|member| member.gossip.stats().duplicate_bodies).sum()
+    };
+    let before = copies(&mesh);
+    run_traffic(&mut mesh, &[0, 1, 2, 3], 2_000);
+    assert_eq!(copies(&mesh), before);
+}
+
 #[test]
 fn double_spends_do_not_end_the_invitations_on_a_path_that_carries_everything() {
     let mut mesh = Mesh::line(8);
