@@ -57,6 +57,9 @@ use crate::{
     Settings, Urgency,
 };
 
+/// With no more builders than this, none has enough fellows to rely on their gossip.
+const FEW_BUILDERS: usize = 8;
+
 /// One node. See the [crate documentation](crate) for how to drive it.
 pub struct Node {
     clock: Clock,
@@ -145,10 +148,11 @@ impl Node {
         let limits = Limits { block_vbytes: settings.params.template_vbytes(), ..settings.pool };
         let pool = Pool::new(limits, verifier.clone(), seeds.random());
         let orders = Orders::new(settings.builder_secret, &settings.params, seeds.random());
-        // Builders never prune, so that every block can be had from somewhere.
-        // Where even the builders have no couriers, every rescue depends on gossip, and so on offers.
+        // Where a few builders have no couriers, every rescue depends on gossip, and so on offers. One of many would
+        // only offer everything to relays that the others feed.
         let mut gossip = settings.gossip.clone();
-        gossip.feed &= settings.courier.enabled || !orders.can_sign();
+        gossip.feed &= settings.courier.enabled || !is_one_of_few(&orders, &settings.params);
+        // Builders never prune, so that every block can be had from somewhere.
         let ChainSettings { keep_blocks: blocks, keep_bytes: bytes, .. } = settings.chain;
         let retention =
             if orders.can_sign() { Retention::default() } else { Retention { blocks, bytes } };
@@ -427,4 +431,8 @@ impl Node {
         self.start_signature_jobs();
         self.follow_forks();
     }
+}
+
+fn is_one_of_few(orders: &Orders, params: &ferro_chain::ChainParams) -> bool {
+    orders.can_sign() && params.builders.len() <= FEW_BUILDERS
 }

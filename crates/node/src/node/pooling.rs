@@ -48,9 +48,10 @@ impl Node {
         let has_courier = self.courier().hears_a_builder();
         let is_answered = self.delivery.is_answered(self.clock.now);
         let (builders, now) = (self.chain.params().builders.len(), self.clock.now);
+        let dials_builders = self.courier().builder_count() > 0;
         let is_cut_off = match self.is_builder() {
-            true => builders > 1 && !has_courier,
-            false if self.courier().builder_count() > 0 => !has_courier,
+            true => builders > 1 && dials_builders && !has_courier,
+            false if dials_builders => !has_courier,
             false => !is_answered,
         };
         let mut context = Context {
@@ -63,6 +64,7 @@ impl Node {
                 params: self.chain.params(),
                 key: self.orders.key(),
                 is_cut_off,
+                needs_fellows: builders > 1 && !dials_builders,
                 lacks_receipts: !is_answered,
             },
             strain: self.strain(),

@@ -53,6 +53,8 @@ pub struct Roots<'a> {
     pub key: Option<&'a BuilderKey>,
     /// Whether it has lost its usual way to them: its courier's links, or without a courier its carriers' receipts.
     pub is_cut_off: bool,
+    /// Whether it has no courier among several builders, so that only gossip can show a builder that it hears the others.
+    pub needs_fellows: bool,
     /// Whether most of them have lately failed to answer for a parcel in time.
     pub lacks_receipts: bool,
 }

@@ -106,6 +106,13 @@ fn a_fed_relay_gets_each_transaction_once_and_few_offers_beside_wallets_and_an_e
     assert!(figures["bodies_per_tx"] < 1.15 && figures["offers_per_tx"] < 1.0, "{figures:?}");
 }
 
+#[test]
+fn builders_without_couriers_give_feeds_if_they_gossip_with_most_others() {
+    let size = "--nodes 60 --builders 10 --tx-per-s 100 --seconds 6";
+    let figures = assert_passes(&format!("feeds {size} --courier off")).figures;
+    assert!(figures["share_fed_at_the_end"] > 0.9 && figures["offers_per_tx"] < 2.0, "{figures:?}");
+}
+
 /// In a smaller network every relay has wallets, and learns of the siege from their missing receipts.
 #[test]
 fn relays_without_wallets_notice_a_siege_in_time() {

@@ -304,7 +304,8 @@ impl Gossip {
 
     /// A builder that hears no other signs no stamps. Only relays join it to them, and those must then take offers.
     fn root_key<'a>(&self, cx: &Context<'a>) -> Option<&'a BuilderKey> {
-        cx.roots.key.filter(|_| !cx.roots.is_cut_off || self.downloads.is_behind(cx.clock.now))
+        let is_alone = cx.roots.is_cut_off || cx.roots.needs_fellows && !self.downloads.has_fellows;
+        cx.roots.key.filter(|_| !is_alone || self.downloads.is_behind(cx.clock.now))
     }
 
     /// Whether this is a builder that gives no feed, so that nothing of its own can be left to one.

@@ -268,7 +268,8 @@ impl Mesh {
         let clock = Clock { now: self.now, unix_ms: self.now.as_micros() / 1_000 };
         let (key, is_delivered) = (self.keys.get(index), &|id| self.delivered.contains(&id));
         let (is_cut_off, lacks_receipts) = (is_unanswered, is_unanswered);
-        let roots = Roots { params: &self.params, key, is_cut_off, lacks_receipts };
+        let roots =
+            Roots { params: &self.params, key, is_cut_off, needs_fellows: false, lacks_receipts };
         call(
             gossip,
             &mut Context {
