@@ -107,7 +107,8 @@ impl Node {
         }
         self.intake.handle_tip_change();
         self.forks.handle_tip_change(is_reorganization);
-        self.drive_gossip(|gossip, context| gossip.handle_tip_change(is_reorganization, context));
+        let txs = Vec::from_iter(change.connected.iter().map(|block| block.txs()));
+        self.drive_gossip(|gossip, cx| gossip.handle_tip_change(is_reorganization, &txs, cx));
         let tip = self.chain.tip();
         let (height, hash) = (tip.height, tip.hash);
         match (change.disconnected.len(), change.joined()) {

@@ -295,7 +295,7 @@ impl Fetcher<'_, '_> {
         let offered @ (id, salt) = (want.offer.id, self.neighbour.salt());
         let has_tag = |digest| salt.shorten(Fingerprint { prefix: id.prefix, digest }) == id;
         if self.is_held(&want)
-            || !want.source.is_new() && self.inventory.has_just_confirmed(offered)
+            || !want.source.is_new() && self.inventory.confirmed.has_offered(offered)
             || self.cx.forks.has_confirmed(id.prefix, has_tag)
             || self.in_flight.undefended_txids.contains(&id.prefix)
             || !self.in_flight.settings.limit_each_peer

@@ -10,6 +10,7 @@ use ferro_wire::courier::ParcelId;
 use ferro_wire::gossip::{Package, Salt, ShortId};
 use ferro_wire::{Fingerprint, Moment};
 
+use super::confirmed::Confirmed;
 use super::marks::Marks;
 use super::neighbour::Neighbour;
 use super::packing::{companions, package_of};
@@ -18,9 +19,6 @@ use super::refusals::Refusals;
 
 /// By this long after a block even a slow neighbour has it, and has said what its floor has become.
 pub(super) const TIP_SETTLES: Duration = Duration::from_secs(6);
-const CONFIRMED_HEAPS: usize = 256;
-/// Together the heaps hold more than the largest block confirms.
-const HEAP_ENTRIES: usize = 1 << 10;
 
 pub(super) struct Inventory {
     pub(super) recent: Recents,
@@ -33,10 +31,8 @@ pub(super) struct Inventory {
     pub(super) hidden: BTreeMap<Fingerprint, Hidden>,
     /// What waits for the announcer's rates. A pool sync must not take it past them.
     pub(super) paced: BTreeSet<TxKey>,
-    /// The transactions that the latest block took from our pool. A neighbour that lacks the block
-    /// may still offer them, and audits name them. A block is large, so they are not indexed: they are
-    /// split into lists by prefix, each with whether a search has sorted it yet.
-    confirmed: Vec<(Vec<Fingerprint>, bool)>,
+    /// It is kept for at least [`TIP_SETTLES`].
+    pub(super) confirmed: Confirmed,
     tip_changed: Moment,
     /// What has been fetched on this tip, only to find no room in the pool.
     pub(super) roomless_bytes: u64,
@@ -59,7 +55,7 @@ impl Inventory {
             quiet: HashSet::with_hasher(KeyedHasher::new(seed)),
             hidden: BTreeMap::new(),
             paced: BTreeSet::new(),
-            confirmed: Vec::new(),
+            confirmed: Confirmed::new(KeyedHasher::new(seed)),
             tip_changed: now,
             roomless_bytes: 0,
         }
@@ -67,15 +63,8 @@ impl Inventory {
 
     pub(super) fn handle_pool_change(&mut self, change: &Change) {
         let Change::Removed { tx, cause, .. } = change else { return };
-        let fingerprint = Fingerprint::of(tx);
         if *cause != RemoveCause::Confirmed {
-            self.recent.find(fingerprint).into_iter().for_each(Recent::displace);
-        } else {
-            self.confirmed.resize_with(CONFIRMED_HEAPS, Default::default);
-            let (heap, is_sorted) =
-                &mut self.confirmed[fingerprint.prefix as usize % CONFIRMED_HEAPS];
-            *is_sorted = false;
-            heap.extend((heap.len() < HEAP_ENTRIES).then_some(fingerprint));
+            self.recent.find(Fingerprint::of(tx)).into_iter().for_each(Recent::displace);
         }
         if *cause == RemoveCause::Replaced {
             self.refusals.insert_loser(tx);
@@ -90,7 +79,6 @@ impl Inventory {
             }
         }
         (self.tip_changed, self.roomless_bytes) = (now, 0);
-        self.confirmed = Vec::new();
         self.refusals.doubt_all();
         self.refusals.age();
     }
@@ -128,27 +116,12 @@ impl Inventory {
         self.recent.tick(now);
         self.refusals.doubt_if_due(now);
         if self.tip_age(now) >= TIP_SETTLES && !is_starved {
-            self.confirmed = Vec::new();
+            self.confirmed.replace(&[]);
         }
     }
 
     pub(super) fn tip_age(&self, now: Moment) -> Duration {
         now - self.tip_changed
-    }
-
-    /// Whether the tip took this from our pool. That is known for at least [`TIP_SETTLES`].
-    pub(super) fn has_just_confirmed(&mut self, (id, salt): (ShortId, Salt)) -> bool {
-        let Some((heap, is_sorted)) = self.confirmed.get_mut(id.prefix as usize % CONFIRMED_HEAPS)
-        else {
-            return false;
-        };
-        if !std::mem::replace(is_sorted, true) {
-            heap.sort_unstable_by_key(|fingerprint| fingerprint.prefix);
-        }
-        let from = heap.partition_point(|fingerprint| fingerprint.prefix < id.prefix);
-        let mut alike =
-            heap[from..].iter().take_while(|fingerprint| fingerprint.prefix == id.prefix);
-        alike.any(|fingerprint| salt.shorten(*fingerprint) == id)
     }
 }
 

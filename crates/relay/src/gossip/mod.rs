@@ -21,6 +21,7 @@
 
 mod allowance;
 mod announcer;
+mod confirmed;
 mod context;
 mod downloads;
 mod effort;
@@ -216,8 +217,14 @@ impl Gossip {
         self.ticker.wake(now);
     }
 
-    /// The tip has moved, so what was refused may now be acceptable.
-    pub fn handle_tip_change(&mut self, is_reorganization: bool, cx: &mut Context<'_>) {
+    /// The tip has moved over these blocks, so what was refused may now be acceptable.
+    pub fn handle_tip_change(
+        &mut self,
+        is_reorganization: bool,
+        connected: &[&[Tx]],
+        cx: &mut Context<'_>,
+    ) {
+        self.common.inventory.confirmed.replace(connected);
         self.common.inventory.handle_tip_change(is_reorganization, cx.pool, cx.clock.now);
         self.announcer.reminders.clear();
         self.sync.handle_tip_change(is_reorganization, cx);

@@ -143,7 +143,7 @@ impl Gossip {
             salt.shorten(fingerprint) == offers[at].id
         });
         let mut lacking = Vec::from_iter(lacking.into_iter().map(|at| offers[at]));
-        lacking.retain(|offer| !self.common.inventory.has_just_confirmed((offer.id, salt)));
+        lacking.retain(|offer| !self.common.inventory.confirmed.has_offered((offer.id, salt)));
         let mut fetcher = self.downloads.fetcher(link, &mut self.common, cx);
         fetcher.note_sound_names(offers.len() - lacking.len());
         if !lacking.is_empty() {

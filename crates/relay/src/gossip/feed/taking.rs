@@ -58,14 +58,23 @@ impl Gossip {
         let (groups, at) = self.feed.last_slice;
         let groups = if cx.clock.now - at < PROMPT { GROUP.1.min(2 * groups) } else { 1 };
         self.feed.last_slice = (groups, cx.clock.now);
+        let mut is_overtaken = [false; GROUP.0];
         for taken in 0..GROUP.0 * groups {
             let fresh = &mut self.feed.backlog.fresh;
             if taken % GROUP.0 == 0 {
-                let coming = || fresh.packages().take(GROUP.0).flat_map(|txs| txs.iter().take(4));
+                for (is_it, txs) in is_overtaken.iter_mut().zip(fresh.packages()) {
+                    *is_it = self.common.inventory.confirmed.has_package(txs);
+                }
+                let wanted = || fresh.packages().zip(is_overtaken).filter(|(_, is_it)| !is_it);
+                let coming = || wanted().flat_map(|(txs, _)| txs.iter().take(4));
                 cx.pool.expect(coming());
                 cx.view.prefetch_coins(&mut coming());
             }
             let Some(arrival) = fresh.pop(link) else { break };
+            if is_overtaken[taken % GROUP.0] {
+                self.drop_overtaken(link, &arrival.package, cx);
+                continue;
+            }
             bytes += bytes_of(&arrival.package);
             self.take_at_once(arrival, bar, cx);
             if bytes >= self.downloads.slice_bytes()
@@ -89,6 +98,12 @@ impl Gossip {
         self.pass_on((link, bar), package, accepted.as_ref().is_some_and(has_changed), cx);
     }
 
+    fn drop_overtaken(&mut self, link: LinkId, txs: &[Tx], cx: &mut Context<'_>) {
+        let mut fetcher = self.downloads.fetcher(link, &mut self.common, cx);
+        fetcher.note_fed(txs, None);
+        fetcher.neighbour.stats.wasted_bytes += bytes_of(txs);
+    }
+
     /// These go the way of a push, with its second chances.
     fn take_slow(&mut self, link: LinkId, cx: &mut Context<'_>) {
         let mut bytes = 0;
@@ -103,8 +118,7 @@ impl Gossip {
                 fetcher.note_fed(&package, None);
                 self.pass_on((link, 0), &package, false, cx);
             } else if is_confirmed(&package, fetcher.cx) {
-                fetcher.note_fed(&package, None);
-                fetcher.neighbour.stats.wasted_bytes += bytes_of(&package);
+                self.drop_overtaken(link, &package, cx);
             } else {
                 fetcher.take_unasked(package, Source::Feed);
             }

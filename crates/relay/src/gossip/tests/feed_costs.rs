@@ -142,6 +142,17 @@ fn what_a_block_has_overtaken_is_dropped_without_a_question() {
     assert!(stats.refusals.is_empty() && stats.completions == 0, "{stats:?}");
 }
 
+#[test]
+fn no_auditor_is_asked_for_what_a_block_has_brought_before_the_feed() {
+    let (mut hostile, txs) = (Hostile::new(), [payment(0, 900), payment(1, 900)]);
+    hostile.mesh.mine(2, &txs[..1]);
+    let GossipMessage::Announce { offers, .. } = announce(&txs) else { unreachable!() };
+    say(&mut hostile.mesh, PUPPET, 2, FeedMessage::Audit(offers));
+    hostile.mesh.to_puppets.clear();
+    hostile.mesh.run_ms(3_000);
+    assert_eq!(asked_of_puppets(&mut hostile.mesh), 1);
+}
+
 /// Member 2 has dialled nobody, so it can have no feed.
 #[test]
 fn a_starved_relay_in_heavy_traffic_leaves_a_neighbour_without_a_feed_to_its_audits() {

@@ -166,7 +166,7 @@ impl Mesh {
         self.drive(index, |gossip, cx| {
             cx.pool.apply_tip_change(&[returning], &[block], cx.view, 0);
             cx.intake.handle_tip_change();
-            gossip.handle_tip_change(true, cx);
+            gossip.handle_tip_change(true, &[block], cx);
         });
     }
 
@@ -176,7 +176,7 @@ impl Mesh {
         self.drive(index, |gossip, cx| {
             cx.pool.apply_tip_change(&[&[]], &[], cx.view, 0);
             cx.intake.handle_tip_change();
-            gossip.handle_tip_change(true, cx);
+            gossip.handle_tip_change(true, &[], cx);
         });
     }
 
@@ -192,7 +192,7 @@ impl Mesh {
             cx.pool.note_block_price(FeeRate::new(1, 1));
             cx.pool.apply_tip_change(&[], &[txs], cx.view, 0);
             cx.intake.handle_tip_change();
-            gossip.handle_tip_change(false, cx);
+            gossip.handle_tip_change(false, &[txs], cx);
         });
     }
 
