@@ -57,7 +57,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 ## Open since offers wait for the feed
 
-- `ferro sim one-honest-peer --nodes 24 --seconds 14 --tx-per-s 40 --seed 5` is 31 s late, and was at 1ee094e6. At 120 nodes its p99 [rose](overdue-offers.md) from 2.8 to 3.9 s to 4.2 to 6.1.
+- At 120 nodes the p99 of `ferro sim one-honest-peer` [rose](overdue-offers.md) from 2.8 to 3.9 s to 4.2 to 6.1.
 - `ferro sim --starve 400` fails its gates, before and after.
-- By reading `gossip/fetching.rs`, a new link whose copies always come just after another's push keeps pushes invited, so a third of all comes twice.
 - `abandoning_just_after_a_conflict_ends_the_remainder_in_a_group` was once unproven ("an abandonment failed"), at a load of 200 on 32 cores. Eight more runs showed no error.

@@ -88,10 +88,30 @@ The second row passed the tests, which had 24 nodes, and was in use for an hour.
 - Sparing the builders made the census's `all-slow` fail, with two queues left at its end. Its limit is a multiple of a builder's calm packets, which fell by 4%. It passes five seeds of five since narrow builders pass on less.
 - A slice of 110 packages took a node of the `scarcity` tests 1.3 s, which it took for a pause. With slices that start small, their slowest package took 1.1 s in five seeds.
 
+## On hosts of 52
+
+We expected pool sync to be the next cost, after [the run of 7,404](run-of-7404.md#a-relays-cost). **In a rehearsal of 424 it was under 2% of a host in the storm**, at 6,000 to 42,000 chunks a second, so it was left as it is. Two other things showed.
+
+**Builders without a courier [offered everything](bugs/builder-without-a-courier-offers-everything.md).** That is the likely source of the calm's offers in both runs.
+
+**Asking whether a block had just confirmed a name took 2 to 6% of a host**, more than any other function of gossip. It was a binary search through cold memory, and knew only what the block had taken from the pool. A relay that trails its feed has had little of a block, and asked each auditor for the rest.
+Now [one table](../crates/relay/src/gossip/confirmed.rs) has the whole block, and a batch's package that is in it costs no read of coins. This is one simulated run of each, `feeds --nodes 24 --builders 3 --tx-per-s 300 --exits-per-s 25 --seconds 60 --block-interval 20 --starve 400`. The second also has [the cure for pushes](bugs/slower-link-never-ends-the-pushes.md).
+
+| | Offers for each transaction | Bodies | A relay's µs | Late packages |
+|---|--:|--:|--:|--:|
+| Before | 2.11 | 1.14 | 29.6 | 4 |
+| After | 1.17 | 1.12 | 28.4 | 1 |
+
+Both still fail their gates, with pools that trail by 24 s.
+
+## A siege that left no honest link
+
+`one-honest-peer --nodes 24 --seconds 14 --tx-per-s 40` was 31 s late with seeds 5 and 10. We guessed that a builder gave up its honest link. **It never had one.** All 23 others had dialled builder 1 before it dialled any, and the scenario joined the nodes only by moving the links that each had opened. So all its links swallowed, until it gave them up after 30 s and dialled.
+The scenario now joins the others to such a node, and stops if it cannot. Seeds that were joined before get the same links. `a_builder_that_has_opened_no_link_is_reached_in_a_siege` runs seed 5.
+
 ## Open
 
 - An attacker who pays for 48 packages a second keeps the shared budget spent everywhere. An honest link keeps its part, and beyond that a hop takes 1.5 s.
 - A starved relay that is fed by a hostile upstream may trail by over 20 s.
 - A relay with time takes offers after 2 s without a stamp, even if its root is only starved.
 - Every relay still looks up each transaction once for each neighbour, in the audits.
-- `one-honest-peer --nodes 24 --seconds 14 --tx-per-s 40 --seed 5` is 31 s late, alike before and after. That is when an unanswering link is given up, so a builder probably loses its honest link. We did not trace it.

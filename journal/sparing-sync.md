@@ -40,7 +40,7 @@ A restarted relay that took itself for besieged named 140,000 a second. Builders
 ## Wrong guesses
 
 - **We took a chunk's name to cost 6 ns**, from the storm's profile. That was one page again and again, in the cache. A pass through a cold pool costs about 20 ns a chunk at each end, so the first rates were halved.
-- **At first every stranger was probed before its first sketch.** That failed `invitations_end_when_there_is_a_choice_of_links`. A new link counts as one that delivers only once it has been first with something, and in that test its first page happened to be. Strangers are now probed only while sketches are scarce. The weakness in `fetching.rs` was not cured here.
+- **At first every stranger was probed before its first sketch.** That failed `invitations_end_when_there_is_a_choice_of_links`. A new link counts as one that delivers only once it has been first with something, and in that test its first page happened to be. Strangers are now probed only while sketches are scarce. That weakness was [cured later](bugs/slower-link-never-ends-the-pushes.md).
 
 ## Not built
 

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-737 of 762 are fixed, and 13 are physical limits.
+739 of 764 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -666,6 +666,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [blocked-side-member-stops-a-ladder](blocked-side-member-stops-a-ladder.md) | 3 | broken promise | fixed |
 | [blocks-outrun-a-rescue](blocks-outrun-a-rescue.md) | 3 | broken promise | limit |
 | [builder-takes-a-burst-for-a-flood](builder-takes-a-burst-for-a-flood.md) | 3 | broken promise | fixed |
+| [builder-without-a-courier-offers-everything](builder-without-a-courier-offers-everything.md) | 3 | broken promise | fixed |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
 | [busy-filler-takes-the-room-for-rungs](busy-filler-takes-the-room-for-rungs.md) | 3 | broken promise | fixed |
@@ -776,6 +777,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-disk-is-late](slow-disk-is-late.md) | 3 | broken promise | limit |
 | [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
 | [slow-neighbour-is-taken-for-a-fork](slow-neighbour-is-taken-for-a-fork.md) | 3 | broken promise | fixed |
+| [slower-link-never-ends-the-pushes](slower-link-never-ends-the-pushes.md) | 3 | broken promise | fixed |
 | [stalls-put-off-a-survivors-deadline](stalls-put-off-a-survivors-deadline.md) | 3 | broken promise | fixed |
 | [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
