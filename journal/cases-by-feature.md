@@ -22,6 +22,9 @@ The thirteen classes for verdicts became two. CI chose the same cases, and expec
 On six busy cores CI's 272 cases took 14 minutes: 262 passed, and of ten open bugs' cases two did not show their bug, as under the old runner. The cases take 2,520 s in all,
 and the longest 115 s. The 31 that had a runner of their own now share the workers with the rest.
 
+Of the cases outside CI, 167 ran as well, with at least one from every file but three that need gigabytes. Four did not pass. One needs `FERRO_LAST`, and one ran against a program from before
+its fix. The other two are [leads](leads.md#seen-and-not-traced).
+
 ## A first command that compiles sooner
 
 `cargo run --release -- demo` compiles for 32 minutes of CPU. We guessed that the test profile, with no LTO and less optimization, would halve that.

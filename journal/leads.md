@@ -20,6 +20,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
   - In 700096 a confirmed ladder does not note a beaten ancestor of one of its dead rungs.
   - In 700365 a ladder with no acceptable rung shows one whose parent is missing, and its `asked` is false.
 - Two checks outside CI no longer get through their set-up, in either layout of the cases. `a_payment_on_an_island_leaves_after_a_restart` finds its payment off the island after a second, and `large_backup.py` waits in vain for its emptied builder.
+- `group_commits_while_many_armed_ladders_fire` did not pass once on two busy cores, and a time limit cut off the verdict. A second run, made to get that, passed.
 
 ## Read only
 
