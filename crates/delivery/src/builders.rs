@@ -13,6 +13,8 @@ const LOW_FLOOR_LASTS: Duration = Duration::from_secs(10);
 /// since no answer can be in time. That lasts while it is busy, or retries would hold its queue just there.
 const BUSY_MS: i64 = 500;
 const SWAMPED_MS: i64 = 1_500;
+/// Heartbeats that take this much longer have stood in a queue, if only a short one.
+const DELAYED_MS: i64 = 40;
 /// The quickest is forgotten by a part in so many of the time that passes, since clocks drift and paths change.
 const FORGETTING: u32 = 512;
 /// One that was busy counts as *strained* until the others have heard that it no longer is, and have caught it up.
@@ -165,6 +167,11 @@ impl Builders {
     /// Whether most are busy, so that this node's own network is probably full.
     pub fn are_most_busy(&self, now: Moment) -> bool {
         is_most(self.busy, self.others) && is_most(self.busy & self.ready(now), self.others)
+    }
+
+    /// Whether most were last heard a little late.
+    pub fn are_most_delayed(&self) -> bool {
+        is_most(self.those(|beat| beat.late_ms >= DELAYED_MS), self.others)
     }
 
     /// Whether they have so many couriers that each link counts.

@@ -260,7 +260,8 @@ impl Delivery {
     pub fn fellows(&self, count: u32, now: Moment) -> Fellows {
         let all = &self.sender.builders;
         let [congested, strained] = [all.congested, all.strained(now)].map(BuilderSet::count_ones);
-        Fellows { count, are_late: all.are_most_busy(now), congested, strained }
+        let (are_late, are_delayed) = (all.are_most_busy(now), all.are_most_delayed());
+        Fellows { count, are_late, are_delayed, congested, strained }
     }
 
     /// Whether a builder's network is so narrow that it leaves all but rescues to its fellows.

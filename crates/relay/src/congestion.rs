@@ -29,6 +29,8 @@ pub struct Fellows {
     pub count: u32,
     /// Whether it hears most of them late.
     pub are_late: bool,
+    /// Whether it hears most of them at least a little late, as behind a short queue.
+    pub are_delayed: bool,
     /// How many say that they are congested.
     pub congested: u32,
     /// How many have lately been that, or late, or behind.
@@ -130,7 +132,8 @@ impl Congestion {
         let (all, lossy) = (received.total() - before.total(), self.lossy.count_ones());
         let bytes = self.window_bytes;
         // If something else fills the network, as a flood does, starving gossip would gain nothing.
-        self.window_bytes = match fellows.are_late || 6 * lossy > fellows.count {
+        let is_full = fellows.are_late || fellows.are_delayed || 6 * lossy > fellows.count;
+        self.window_bytes = match is_full {
             _ if !self.is_congested(now) => WINDOW_BYTES[1],
             true if 4 * fetched > all => (bytes - bytes / 4).max(WINDOW_BYTES[0]),
             _ if bytes < WINDOW_BYTES[1].max(6 * fetched) => bytes + bytes / 8,
@@ -150,7 +153,8 @@ mod tests {
 
     use super::*;
 
-    const FELLOWS: Fellows = Fellows { count: 39, are_late: false, congested: 0, strained: 0 };
+    const FELLOWS: Fellows =
+        Fellows { count: 39, are_late: false, are_delayed: false, congested: 0, strained: 0 };
 
     #[derive(Default)]
     struct Builder {
@@ -189,6 +193,15 @@ mod tests {
         assert!(narrowed < first / 3, "{first} became {narrowed}");
         assert!(builder.run(FELLOWS, &[0; 40], [20, 20]).unwrap() > first);
         assert_eq!(builder.run(FELLOWS, &[0; 8], [20, 20]), None);
+    }
+
+    #[test]
+    fn a_standing_queue_narrows_the_window_before_it_loses_packets() {
+        let mut builder = Builder::default();
+        let first = builder.run(FELLOWS, &[20, 20], [20, 20]).unwrap();
+        let delayed = Fellows { are_delayed: true, ..FELLOWS };
+        assert!(builder.run(delayed, &[0; 4], [20, 20]).unwrap() < first / 3);
+        assert_eq!(Builder::default().run(delayed, &[0; 8], [20, 20]), None);
     }
 
     #[test]

@@ -286,8 +286,9 @@ impl Courier {
         self.queue(builders, |route| route.ask(id));
     }
 
-    /// The same for the parcel itself.
+    /// The same for the parcel itself. A congested builder gets no long shot.
     pub(crate) fn offer_again(&mut self, id: ParcelId, builders: BuilderSet, prospect: Prospect) {
+        let builders = builders & !if prospect == Prospect::Poor { self.congested } else { 0 };
         self.queue(builders, |route| route.offer_again(id, prospect));
     }
 

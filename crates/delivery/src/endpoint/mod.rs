@@ -33,15 +33,16 @@ pub(crate) use self::judge::{MAX_TXIDS, ends_with_a_hint};
 use self::replies::Replies;
 use self::watches::{Asker, Notice, Watch};
 use crate::Context;
-use crate::carrier::is_pooled;
+use crate::carrier::{is_pooled, origin_of};
 use crate::neighbours::Neighbours;
 
 /// Reading a request and writing its receipt, in the intake's operations.
 const REQUEST_OPS: u64 = 600;
 /// A courier without credit waits among the floods, so carriers bring its rescue first, and it never earns any. So
-/// an offer of up to this size is judged on trust, if its link has made none for this long.
+/// an offer of up to this size is judged on trust, if its link has made none for this long. While a builder is behind,
+/// the same befalls a carrier, and its rescues have the same trust.
 const TRUSTED: (u32, Duration) = (2 << 10, Duration::from_secs(1));
-/// Identities are free, so only this many are, in a second and at once.
+/// Identities are free, so only this many of each are, in a second and at once.
 const TRUSTED_OFFERS: (u64, u64) = (200, 200);
 /// The offers that couriers may have refused, in bytes a second and at once.
 const REFUSED_BYTES: (u64, u64) = (1 << 20, 8 << 20);
@@ -58,8 +59,9 @@ pub struct Endpoint {
     /// Each sender's main links. The newest takes the answers to its rescues, but may be given up for an older one.
     main_links: BTreeSet<(NodeId, LinkId)>,
     replies: Replies,
-    offered_at: Generations<Option<LinkId>, Moment, 16_384>,
-    trust: Budget,
+    offered_at: Generations<(Option<LinkId>, bool), Moment, 16_384>,
+    /// For couriers and for carriers.
+    trust: [Budget; 2],
     refused: Excess,
     stats: EndpointStats,
 }
@@ -82,7 +84,7 @@ impl Endpoint {
     pub(crate) fn new(key: Option<(BuilderKey, u64)>, seed: u64, now: Moment) -> Self {
         let exchange = key.map(|(key, epoch)| Box::new(Exchange::new(key, epoch, now)));
         let (main_links, replies, offered_at, stats) = Default::default();
-        let trust = Budget::new(TRUSTED_OFFERS.0, TRUSTED_OFFERS.1, now);
+        let trust = [TRUSTED_OFFERS; 2].map(|(rate, burst)| Budget::new(rate, burst, now));
         let (judge, refused) = (Judge::new(seed), Excess::new(REFUSED_BYTES, now));
         let own = exchange.as_ref().map_or(0, |exchange| exchange.mesh.own);
         let (herds, absences) = (Herds::new(now), Absences::new(own, now));
@@ -158,9 +160,13 @@ impl Endpoint {
     ) {
         if let Body::Parcel(_, txs) = &request.body
             && request.is_urgent
-            && is_pooled(txs, cx.pool)
         {
-            self.absences.note(txs, false, cx);
+            let origin = origin_of(link, &request);
+            if is_pooled(txs, cx.pool) {
+                self.absences.note(txs, false, cx);
+            } else if cx.intake.is_behind() && cx.intake.is_stranger(origin) {
+                self.extend_trust(origin, txs, cx);
+            }
         }
         if let Some(exchange) = &mut self.exchange {
             exchange.handle_request((link, request), &mut self.judge, neighbours, cx);
@@ -297,15 +303,7 @@ impl Endpoint {
         let mut offer = Offer::new(origin, Watch::Courier(link, id), id.priority.0, None);
         offer.is_batched = is_batched;
         offer.to_pass_on = (is_herd && self.herds.is_ours_to_pass_on(txs)).then(|| txs.to_vec());
-        let is_quiet =
-            self.offered_at.get(&origin.link()).is_none_or(|at| cx.now - *at >= TRUSTED.1);
-        self.offered_at.insert(origin.link(), cx.now);
-        if is_quiet
-            && txs.iter().map(Tx::size).sum::<u32>() <= TRUSTED.0
-            && self.trust.try_spend(1, cx.now)
-        {
-            cx.intake.reward(origin);
-        }
+        self.extend_trust(origin, txs, cx);
         // A pool that is behind the chain would refuse good packages and hold spent ones.
         let answer = if !cx.is_ready {
             Answer::Later
@@ -318,6 +316,22 @@ impl Endpoint {
         let warning = charge(origin, receiving_ops(txs), cx);
         self.count(&answer, false);
         self.send_receipt((link, id), (answer, warning), is_batched, cx);
+    }
+
+    fn extend_trust(&mut self, origin: Origin, txs: &[Tx], cx: &mut Context<'_>) {
+        let is_carried = matches!(origin, Origin::Carried(..));
+        let way = (origin.link(), is_carried);
+        let is_quiet = self.offered_at.get(&way).is_none_or(|at| cx.now - *at >= TRUSTED.1);
+        let is_trusted = is_quiet
+            && txs.iter().map(Tx::size).sum::<u32>() <= TRUSTED.0
+            && self.trust[usize::from(is_carried)].try_spend(1, cx.now);
+        // A carrier cannot choose to be quiet.
+        if is_trusted || !is_carried {
+            self.offered_at.insert(way, cx.now);
+        }
+        if is_trusted {
+            cx.intake.reward(origin);
+        }
     }
 
     /// Has a link that floods us with offers that we refuse read more slowly.

@@ -170,7 +170,11 @@ impl Sender {
         }
         self.courier.warm_up(cx.now);
         let is_crowded = self.was_crowded(HERD_GAP, cx.now);
-        let postponed = self.courier.offer_new(id, lacking, (is_lone, is_crowded), cx.now);
+        // Whoever calls one builder may have called all, and a full network has no room for forty copies.
+        let spared = if self.builders.own == 0 { 0 } else { self.builders.spared() };
+        let asked = lacking & spared & self.courier.linked();
+        self.courier.ask(id, asked);
+        let postponed = self.courier.offer_new(id, lacking & !asked, (is_lone, is_crowded), cx.now);
         let is_in_herd = postponed.is_some();
         self.parcels.entry(id).and_modify(|parcel| parcel.is_in_herd = is_in_herd);
         // Any link will do for a large herd, of which carriers could take only a little.

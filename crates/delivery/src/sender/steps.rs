@@ -220,11 +220,11 @@ impl Sender {
         self.carry_queued(cx);
     }
 
-    /// Whether this is one of many builders, and a rival keeps a parcel that it has delivered out of its own pool. Gossip
+    /// Whether this is one of many builders, and a rival keeps a parcel out of its own pool. Gossip
     /// shows its fellows that rival. Otherwise whoever calls every builder has each send the loser to all, in every round.
-    fn is_outbid_here(&self, parcel: &Parcel, pool: &Pool) -> bool {
+    pub(super) fn is_outbid_here(&self, parcel: &Parcel, pool: &Pool) -> bool {
         let is_one_of_many = self.builders.own != 0 && self.builders.others.count_ones() > FEW;
-        is_one_of_many && !parcel.is_new && parcel.contents.has_rival_in(pool)
+        is_one_of_many && parcel.contents.has_rival_in(pool)
     }
 
     fn heed_notices(&mut self, pool: &Pool, now: Moment) {

@@ -1,5 +1,8 @@
 //! The two ends of a courier's link do not always agree that it is there.
 
+use ferro_relay::intake::{Arrival, Cargo, Origin};
+use ferro_wire::carry::{Body, Request};
+
 use super::*;
 
 #[test]
@@ -30,4 +33,36 @@ fn dials_after_silence(is_heard_by_gossip: bool) -> usize {
 #[test]
 fn a_node_that_hears_no_builder_replaces_a_few_of_its_silent_links() {
     assert_eq!([false, true].map(dials_after_silence), [3, 0]);
+}
+
+/// Whether a rescue that a carrier without credit brings at this time waits in the first class.
+fn is_first_class(builder: &mut Builder, link: u64, at_ms: u64) -> bool {
+    let (link, now) = (LinkId(link), Moment::START + Duration::from_millis(at_ms));
+    let Builder { endpoint, intake, pool, .. } = builder;
+    let (view, outbox) = (&MemoryView::new(), &mut Outbox::default());
+    let cx = &mut Context { routes: &[], now, intake, pool, view, is_ready: true, outbox };
+    let origin = Origin::Carried(link, Cargo::Package);
+    // Its repeats have used up whatever it had earned.
+    cx.intake.charge(origin, 1 << 20, now, cx.outbox);
+    let request = Request::urgent(1, Body::Parcel(FIRST, rescue(10_000, 1).into()));
+    endpoint.handle_request(link, Box::new(request), &Neighbours::default(), cx);
+    !intake.is_stranger(origin)
+}
+
+#[test]
+fn a_builder_that_is_behind_trusts_a_carriers_rescue_once_a_second() {
+    let mut builder = Builder::new();
+    builder.open(LinkId(1), Moment::START);
+    assert!(!is_first_class(&mut builder, 1, 0));
+
+    let fellow = Peer { is_builder: true, ..caller(LinkId(2), Purpose::Gossip) };
+    builder.intake.handle_peer_up(&fellow, Moment::START);
+    for coin in 100..10_000 {
+        let (origin, txs) = (Origin::Carried(fellow.link, Cargo::Payment), payment(coin, 1_000));
+        let (target, txs) = (txs[0].txid(), txs.to_vec().into());
+        let arrival = Arrival { origin, token: coin.into(), txs, target, priority: 0 };
+        builder.intake.submit(arrival, &builder.pool);
+    }
+    assert!(builder.intake.is_behind());
+    assert_eq!([0, 600, 1_200].map(|ms| is_first_class(&mut builder, 1, ms)), [true, false, true]);
 }

@@ -98,6 +98,45 @@ fn one_of_many_builders_sends_its_fellows_nothing_that_a_rival_keeps_out_of_its_
     assert_eq!(network.holding(id), 16);
 }
 
+#[test]
+fn nor_does_it_while_one_fellow_has_yet_to_answer() {
+    let mut network = Network::start(16, &Settings::default(), true);
+    network.run_ms(5_000);
+    (network.sender.builders.own, network.builders[0].lag) = (1 << 16, Duration::from_millis(600));
+    let id = network.send(0, &payment(0, 1_000));
+    network.run_ms(150);
+    let rival = payment(0, 9_000);
+    network.home.pool.submit(&rival, &network.chain, Options::default()).unwrap();
+    (0..16).for_each(|at| network.plant(at, &rival));
+    network.run_ms(10_000);
+    assert_eq!((network.holding(id), network.sender.courier.stats().offers), (0, 16));
+}
+
+#[test]
+fn a_builder_sends_a_congested_fellow_only_what_that_lacks() {
+    let mut network = Network::start(16, &Settings::default(), true);
+    network.run_ms(5_000);
+    (network.sender.builders.own, network.sender.builders.congested) = (1 << 16, 0b11);
+    network.plant(0, &payment(0, 1_000));
+    let id = network.send(0, &payment(0, 1_000));
+    network.run_ms(250);
+    assert_eq!((network.holding(id), network.sender.courier.stats().offers), (16, 15));
+}
+
+#[test]
+fn a_congested_builder_gets_no_long_shots_until_that_is_over() {
+    let mut network = Network::start(1, &Settings::default(), true);
+    network.plant(0, &payment(0, 9_000));
+    network.send(0, &payment(0, 1_000));
+    let mut offers_after = |congested| {
+        network.sender.courier.congested = congested;
+        network.run_ms(8_000);
+        network.sender.courier.stats().offers
+    };
+    assert_eq!(offers_after(1), 1);
+    assert!(offers_after(0) > 1);
+}
+
 /// It is valid after one more block.
 fn locked() -> Tx {
     let height = MemoryView::new().tip().height + 1;

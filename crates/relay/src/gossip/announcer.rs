@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use ferro_chain::Tx;
 use ferro_pool::{AddCause, Change, Chunk, Pool, RemoveCause, TxKey};
+use ferro_wire::gossip::feed::Reliance;
 use ferro_wire::gossip::{GossipMessage, MAX_ITEMS, Offer, bytes_of, sat_per_kvb};
 use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 
@@ -36,7 +37,9 @@ const FED_TICKS: usize = 3;
 const FELLOWS_TOLD: (usize, u64) = (24, 4);
 /// A builder that is shedding tells each link one turn's worth in so many.
 const NARROW_TOLD: u64 = 16;
-/// It tells relays that its floor is this, which nothing pays.
+/// A fellow that begins to rely on us is told what it was spared in this time, since others may have stopped already.
+const HANDOVER: Duration = Duration::from_secs(1);
+/// A shedding one tells relays that its floor is this, which nothing pays.
 const MUTING_SAT_PER_KVB: u64 = 1 << 48;
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
@@ -221,6 +224,21 @@ impl Announcer {
         self.has_invitations = self.links.values().any(|link| link.invited_bytes > 0);
     }
 
+    /// Only builders are heeded, and only by builders.
+    pub(super) fn handle_reliance(
+        &mut self,
+        link: LinkId,
+        reliance: Reliance,
+        Common { neighbours, inventory, .. }: &mut Common,
+        now: Moment,
+    ) {
+        let fellow = neighbours.get_mut(&link).filter(|it| self.is_builder && it.peer.is_builder);
+        if let Some((fellow, link)) = fellow.zip(self.links.get_mut(&link)) {
+            fellow.their_reliance = reliance;
+            link.told = link.told.min(inventory.recent.end_at(now.earlier_by(HANDOVER)));
+        }
+    }
+
     /// When [`push`](Self::push) is next wanted.
     pub(super) fn poll_push(&self) -> Moment {
         if self.has_invitations && !self.backlog.is_empty() {
@@ -260,6 +278,11 @@ impl Announcer {
             for (id, link) in self.links.range_mut(range) {
                 if !self.is_besieged && common.neighbours[id].is_fed() {
                     continue;
+                }
+                match common.neighbours[id].their_reliance {
+                    Reliance::Partly => {}
+                    Reliance::Wholly => _ = link.tell(*id, self.listed, common, cx),
+                    Reliance::NotAtAll => link.told = self.listed,
                 }
                 let one_in = match cx.strain.is_shedding {
                     true => NARROW_TOLD,

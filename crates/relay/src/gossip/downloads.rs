@@ -8,12 +8,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_chain::hashing::KeyedHasher;
+use ferro_wire::gossip::feed::Reliance;
 use ferro_wire::gossip::{GossipMessage, MAX_PAGE_OFFERS, Magnitude, ShortId};
 use ferro_wire::{LinkId, Moment};
 
 use super::context::{Common, Context};
 use super::feed::Feed;
 use super::fetching::{Fetcher, InFlight, Supplier};
+use super::neighbour::Neighbour;
 use super::refill::least_in_next_block;
 use super::settings::Settings;
 use super::wants::{Source, Want};
@@ -213,6 +215,19 @@ impl Downloads {
         }
     }
 
+    /// For a relay, a fellow, and one that we rely on wholly. A narrow builder shares its window among the last. Other
+    /// fellows need room only for their earlier offers. Relays were told to offer nothing, and get a request each.
+    fn widest_windows(&self, common: &Common, cx: &Context<'_>) -> [u64; 3] {
+        let count = |is_one: fn(&&Neighbour) -> bool| {
+            common.neighbours.values().filter(is_one).count().max(1) as u64
+        };
+        let shares = cx.strain.narrow_bytes.map_or([u64::MAX; 3], |bytes| {
+            let relied_on = count(|it| it.our_reliance == Some(Reliance::Wholly));
+            [1, bytes / count(|it| it.peer.is_builder), bytes / relied_on]
+        });
+        shares.map(|bytes| bytes.min(self.slice_bytes()))
+    }
+
     /// Moves the waits on, at a tick that may itself be late. Returns the links whose offers have been dropped.
     pub(super) fn tick(
         &mut self,
@@ -251,19 +266,17 @@ impl Downloads {
         );
         // A node that is short of time connects a block first. Its links are still read, for the carriers.
         self.is_yielding = cx.is_connecting && is_behind && !cx.is_unanswered;
-        let fellows = common.neighbours.values().filter(|_| cx.strain.narrow_bytes.is_some());
-        let fellows = fellows.filter(|it| it.peer.is_builder).count().max(1) as u64;
-        // A narrow builder shares its window among its fellows. Relays were told to offer nothing, and get a request each.
-        let shares = cx.strain.narrow_bytes.map_or([u64::MAX; 2], |bytes| [1, bytes / fellows]);
-        let widest_bytes = shares.map(|bytes| bytes.min(self.slice_bytes()));
+        let widest_bytes = self.widest_windows(common, cx);
         // Of what makes the next block, the cheapest would otherwise wait for as long as a network stays narrow.
         let level_from = cx.strain.narrow_bytes.map(|_| least_in_next_block(cx.pool));
         common.stats.hurried_ticks += u64::from(is_hurried);
         let mut links = Vec::from_iter(self.suppliers.keys().copied());
         links.retain(|&link| {
             let mut fetcher = self.fetcher(link, common, cx);
+            let Neighbour { peer, our_reliance, .. } = fetcher.neighbour;
+            let is_relied_on = *our_reliance == Some(Reliance::Wholly);
             fetcher.supplier.window.widest_bytes =
-                widest_bytes[usize::from(fetcher.neighbour.peer.is_builder)];
+                widest_bytes[usize::from(peer.is_builder) + usize::from(is_relied_on)];
             fetcher.supplier.queue.level_from = level_from;
             if is_congested {
                 fetcher.supplier.window.forgive_lateness();

@@ -35,6 +35,7 @@ mod packing;
 mod recent;
 mod refill;
 mod refusals;
+mod reliance;
 mod routes;
 mod serving;
 mod settings;
@@ -469,6 +470,9 @@ impl Gossip {
     fn tick(&mut self, cx: &mut Context<'_>) {
         let (period, now) = (self.ticker.period, cx.clock.now);
         let late_by = now - self.ticker.next;
+        if self.is_builder {
+            reliance::review(|link| self.sync.round_trip(link), &mut self.common, cx);
+        }
         for link in self.downloads.tick((period, late_by), &self.feed, &mut self.common, cx) {
             self.sync.note_missed(link, PassCause::Dropped, now);
         }
@@ -515,7 +519,9 @@ impl Gossip {
             is_fetching: downloads.is_fetching_listed(),
             is_trailing: self.feed.is_behind(now) || cx.is_connecting,
         };
-        self.sync.tick(|link| downloads.has_queue(link), occupation, &mut self.common, cx);
+        let spared = reliance::spared(&self.common, cx);
+        let must_wait = |link| downloads.has_queue(link) || spared.contains(&link);
+        self.sync.tick(must_wait, occupation, &mut self.common, cx);
     }
 
     #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Who is on each gossip link.
 
 use ferro_wire::gossip::Salt;
+use ferro_wire::gossip::feed::Reliance;
 
 use super::stats::PeerStats;
 use crate::{Direction, Peer};
@@ -24,6 +25,9 @@ pub(super) struct Neighbour {
     pub(super) offered_below_sat_per_kvb: u64,
     /// Whether it is a relay with that feature, and so has a use for hearing what is left to the feeds.
     pub(super) knows_feeds: bool,
+    /// How far we have said that we rely on its offers, if it is a builder that can be told.
+    pub(super) our_reliance: Option<Reliance>,
+    pub(super) their_reliance: Reliance,
     pub(super) stats: PeerStats,
     /// What we have lately offered it, less what it has fetched. That much is free for it to fetch.
     pub(super) credit_bytes: u64,
@@ -40,6 +44,8 @@ impl Neighbour {
             floor_sat_per_kvb,
             offered_below_sat_per_kvb: u64::MAX,
             knows_feeds: false,
+            our_reliance: None,
+            their_reliance: Reliance::Partly,
             stats,
             credit_bytes,
         }

@@ -71,6 +71,11 @@ impl Recents {
         self.start + self.log.len()
     }
 
+    /// Where the log ended at that time, or up to a second before.
+    pub(super) fn end_at(&self, then: Moment) -> usize {
+        self.ticks.iter().rfind(|(at, _)| *at <= then).map_or(self.start, |(_, end)| *end)
+    }
+
     /// The entries at these positions that are still here.
     pub(super) fn range(&mut self, range: Range<usize>) -> impl Iterator<Item = &mut Recent> {
         let [start, end] = [range.start, range.end].map(|at| at.saturating_sub(self.start));

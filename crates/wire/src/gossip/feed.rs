@@ -31,6 +31,20 @@ pub enum FeedMessage {
     },
     /// What the sender's feed brought some seconds ago, and it still holds.
     Audit(Vec<Offer>),
+    /// From one builder to another: how much the sender wants to be offered from now on.
+    Rely(Reliance),
+}
+
+/// How far a builder relies on a fellow's offers. One whose network is narrow takes them from only a few.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reliance {
+    /// As on any other's, so a share of them will do.
+    #[default]
+    Partly = 0,
+    /// It needs them all, and soon.
+    Wholly = 1,
+    /// It wants none.
+    NotAtAll = 2,
 }
 
 /// Where a node stands in the feed.
@@ -111,6 +125,12 @@ impl FeedMessage {
                 stamp: reader.flag()?.then(|| Stamp::read(reader).map(Box::new)).transpose()?,
             },
             21 => Self::Audit(reader.list(MAX_PAGE_OFFERS.into(), read_offer)?),
+            22 => Self::Rely(match reader.u8()? {
+                0 => Reliance::Partly,
+                1 => Reliance::Wholly,
+                2 => Reliance::NotAtAll,
+                _ => return Err(WireError::Invalid("reliance")),
+            }),
             _ => return Err(WireError::UnknownKind(kind)),
         })
     }
@@ -122,6 +142,7 @@ impl FeedMessage {
             }
             Self::Follow(is_on) => writer.u8(18).flag(*is_on),
             Self::Dismiss => writer.u8(19),
+            Self::Rely(reliance) => writer.u8(22).u8(*reliance as u8),
             Self::Batch { packages, stamp } => {
                 writer.u8(20).list(packages, write_package).flag(stamp.is_some());
                 stamp.iter().fold(writer, |writer, stamp| stamp.write(writer))

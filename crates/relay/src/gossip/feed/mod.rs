@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use ferro_chain::BuilderKey;
 use ferro_pool::Pool;
-use ferro_wire::gossip::feed::{FeedMessage, Standing};
+use ferro_wire::gossip::feed::{FeedMessage, Reliance, Standing};
 use ferro_wire::gossip::{Magnitude, bytes_of};
 use ferro_wire::peers::Features;
 use ferro_wire::{LinkId, Moment};
@@ -199,6 +199,7 @@ impl Gossip {
             return;
         };
         neighbour.knows_feeds = !neighbour.peer.is_builder;
+        neighbour.our_reliance = neighbour.peer.is_builder.then_some(Reliance::Partly);
         let member = Member {
             standing: Standing::UNFED,
             told: Standing::UNFED,
@@ -261,6 +262,9 @@ impl Gossip {
                 feed.inbox.queue(&self.common.neighbours[&link], (Source::Audit, offers), now);
             }
             FeedMessage::Audit(_) => self.sync.note_missed(link, PassCause::Absence, now),
+            FeedMessage::Rely(reliance) => {
+                self.announcer.handle_reliance(link, reliance, &mut self.common, now);
+            }
         }
         Ok(())
     }

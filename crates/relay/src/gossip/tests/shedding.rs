@@ -1,5 +1,9 @@
 //! A builder that is short of room or of time. It is member 0, and member 1 is its fellow.
 
+use std::ops::Range;
+
+use ferro_chain::Tx;
+use ferro_wire::gossip::feed::Reliance;
 use ferro_wire::peers::Features;
 
 use super::feeding::{SETTLING_MS, upstream};
@@ -55,4 +59,58 @@ fn a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has() {
     }
     assert_eq!(most_asked, WINDOW_BYTES / 512);
     assert!(mesh.holds(0, &Vec::from_iter(&payments)));
+}
+
+const FELLOWS: usize = 27;
+
+/// So many that each offers the others only a quarter. Member 0 has links to all.
+fn narrow_among_many() -> Mesh {
+    let mut mesh = Mesh::with_builders(1 + FELLOWS as u8, 1 + FELLOWS as u8);
+    (mesh.features, mesh.has_receipts) = (Features::FEED, true);
+    (1..=FELLOWS).for_each(|one| (0..one).for_each(|other| mesh.link(one, other)));
+    mesh.run_ms(1_000);
+    mesh.members[0].strain = narrow();
+    mesh
+}
+
+fn narrow() -> Strain {
+    Strain { is_congested: true, is_shedding: true, narrow_bytes: Some(4 * WINDOW_BYTES) }
+}
+
+/// Gives these members a payment at each tick, as delivery would. Returns those, and the offers that member 0 has had meanwhile.
+fn deliver(mesh: &mut Mesh, members: Range<usize>, coins: Range<u32>) -> (Vec<Tx>, u64) {
+    let before = mesh.members[0].gossip.stats().offers;
+    let payments = Vec::from_iter(coins.map(|coin| payment(coin, 1_000)));
+    for tx in &payments {
+        members.clone().for_each(|member| mesh.submit(member, &[tx]));
+        mesh.run_ms(100);
+    }
+    mesh.run_ms(200);
+    (payments, mesh.members[0].gossip.stats().offers - before)
+}
+
+#[test]
+fn a_narrow_one_hears_of_everything_soon_from_four_fellows_and_from_all_afterwards() {
+    let mut mesh = narrow_among_many();
+    mesh.run_ms(300);
+    let (payments, offers) = deliver(&mut mesh, 1..FELLOWS + 1, 0..20);
+    assert!(mesh.holds(0, &Vec::from_iter(&payments)));
+    assert!(offers <= 4 * 20, "{offers} offers");
+
+    mesh.members[0].strain = Strain::default();
+    mesh.run_ms(2_000);
+    let (payments, offers) = deliver(&mut mesh, 1..FELLOWS + 1, 20..40);
+    mesh.run_ms(1_000);
+    assert!(mesh.holds(0, &Vec::from_iter(&payments)) && offers > 4 * 20, "{offers} offers");
+}
+
+#[test]
+fn it_relies_on_no_fellow_that_is_narrow_too() {
+    let mut mesh = narrow_among_many();
+    (1..6).for_each(|member| mesh.members[member].strain = narrow());
+    deliver(&mut mesh, 0..FELLOWS + 1, 0..5);
+    let fellows = &mesh.members[0].gossip.common.neighbours;
+    let relied_on = fellows.iter().filter(|(_, it)| it.our_reliance == Some(Reliance::Wholly));
+    let relied_on = Vec::from_iter(relied_on.map(|(link, _)| link.0));
+    assert!(relied_on.len() == 4 && relied_on[0] >= 6, "{relied_on:?}");
 }
