@@ -47,7 +47,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 [Its page](run-of-7404.md#the-failures-traced) has the evidence, and the cures to try.
 
-- Eight acknowledged rescues did not reach 38 builders in 15 s while six were narrowed, and two more may not have. 19 payments were late then too.
 - 13 of the director's rescues missed their deadlines, probably unacknowledged at two starved relays. The log says neither a miss's node nor whether it was acknowledged.
 - The largest operator's node stayed on one block for 112 s, while its neighbours on that starved host advanced.
 - The judge counts -28 as wrong from a node that has been a block behind for 30 to 60 s, though the specification requires it.

@@ -55,6 +55,28 @@ We infer that a relay without a courier used it as a carrier. So it now has a 64
 
 **Rules 1 to 4 alone did not save the next rehearsal**, whose p99 by courier was 5.4 s. All six noticed the cap, but the echo and the names took the whole of it. And their windows were shared among 126 links, so a fellow had 2 kB, and they fetched 30 kB a second. Now only fellows share it.
 
+## After the run of 7,404
+
+[That run's](run-of-7404.md#narrowed-builders) six stayed full for the whole cap. They fetched 59% of the traffic, and eight rescues seemed never to arrive.
+
+**A full link starves its busiest senders.** All eight came from the three nodes that sent most rescues. We put 24 plain TCP senders of 900-byte messages behind a shaper of 4 Mbit/s and 80 ms, which datagrams kept full for 15 s.
+
+| Seconds to arrive: the median; the worst | One message a second | Ten |
+|---|--:|--:|
+| Segments of up to 60 kB, as between the run's hosts | 0.21; 2.9 | **6.4; 14.1** |
+| `TCP_MAXSEG` of 4,096 | 0.32; 8.6 | 4.6; 13.7 |
+| Of 1,400 | 0.21; 2.3 | 3.6; 8.0 |
+
+What waits is sent again as one segment, which a queue of bytes has ever less room for. Small segments are no cure, and were not kept. Such a rescue had one more copy, after 6 s, and gossip was too far behind to bring it.
+We infer that this befell the eight, since the run kept no record of single links. The director's own orders to its posts crossed that link too, so it may have overstated their times.
+
+**Much of the load was still the echo.** In a rehearsal a healthy builder sent 147 retries a second, with 4.3 packages of its own. Rule 5 had spared only parcels that every fellow had answered, and some fellow is always slow.
+
+7. **Rule 5 holds from the first offer on**, and ends the retries too.
+8. **A builder asks a spared fellow before it sends it a package of its own.** That costs such a package a round trip. Nobody sends a congested builder a long shot.
+9. **A narrow builder relies on four fellows**: the three nearest that are not narrow, and each of the others in turn. Those offer it everything at every tick, and share its window. The rest offer nothing, and are asked for no pages.
+10. **The window also narrows while most heartbeats are 40 ms late.** Links that carry only heartbeats show too few losses, and a queue can stand without any.
+
 ## What failed
 
 - **Fetching the best first** kept rescues to 0.7 s, and left the cheapest payments for 14.8 s. So all that makes the next block goes in its order.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a rehearsal on many machines
 - **Cases:** none
-- **Tests:** `lasting_losses_on_many_links_narrow_gossip_until_they_have_long_stopped`, `a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has`, `one_of_many_builders_sends_its_fellows_nothing_that_a_rival_keeps_out_of_its_own_pool`
+- **Tests:** `lasting_losses_on_many_links_narrow_gossip_until_they_have_long_stopped`, `a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has`, `one_of_many_builders_sends_its_fellows_nothing_that_a_rival_keeps_out_of_its_own_pool`, `nor_does_it_while_one_fellow_has_yet_to_answer`, `a_narrow_one_hears_of_everything_soon_from_four_fellows_and_from_all_afterwards`
 
 ## How it showed
 
@@ -18,3 +18,5 @@ A builder received 51 Mbit/s, and the shaper's short queue dropped packets. Abou
 ## Fix
 
 A builder [reads its losses from the kernel, sheds, and fetches within one window](../narrow-builders.md). It no longer repeats what a rival keeps out of its own pool. That page says which runs have shown this, and which have not.
+
+It came back among 7,404 nodes. The link stayed full, so a busy source's connection was stuck for the whole cap, and gossip was no second way. Builders now [retry no outbid package, and a narrow one relies on four fellows](../narrow-builders.md#after-the-run-of-7404).
