@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-739 of 764 are fixed, and 13 are physical limits.
+740 of 765 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -454,6 +454,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [builder-refuses-itself](builder-refuses-itself.md) | 2 | broken promise | fixed |
 | [builder-that-was-away-gives-no-quote](builder-that-was-away-gives-no-quote.md) | 2 | broken promise | fixed |
 | [burst-behind-many-waiting-records-is-not-sent](burst-behind-many-waiting-records-is-not-sent.md) | 2 | broken promise | fixed |
+| [carried-rescues-wait-at-a-starved-builder](carried-rescues-wait-at-a-starved-builder.md) | 2 | broken promise | fixed |
 | [carrier-drops-children-of-a-confirmed-member](carrier-drops-children-of-a-confirmed-member.md) | 2 | broken promise | fixed |
 | [childs-record-offers-a-beaten-payment](childs-record-offers-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [confirmed-rescue-from-sendrawtransaction-is-forgotten](confirmed-rescue-from-sendrawtransaction-is-forgotten.md) | 2 | broken promise | fixed |
