@@ -22,6 +22,7 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [One log](one-log.md) | The same without the old gateway, and on watching, arming and carriers |
 | [One loop](one-loop.md) | The promise check on the new delivery and gossip, snapshots and TLS |
 | [Closing](closing.md) | The closing checks: faults, power cuts and simulated seeds on the release |
+| [Accounts, slots and herds](accounts-slots-and-herds.md) | The promise check's first runs with those, and every failure |
 | [Black-box checks](black-box.md) | What they ran to break the system, and then its fixes |
 | [Delivery](delivery.md) | 800 random histories, simulated faults at the full rate, and gossip under congestion |
 | [Starts](starts.md) | Cold starts with lost packets, 40 builders, 3,000 nodes and ldk-node |
