@@ -57,7 +57,7 @@ If either store has a timeline, a restore reads both stores' calls and [pairs th
 
 A call that was made while the clock was fast has no known time, since a clock that has gone back may as well be slow now. So a dispute about it is always refused.
 
-What is left: the repeats keep no time, so a second merge of the same backup can be refused. The timeline goes with the key's folder, and a member that catches up dates calls by when it applied them. A call is still dated by a wrong clock if that was not put right while the stamp was ahead. `importpackage` by itself goes by stamps.
+What is left: the repeats keep no time, so [a second merge](bugs/second-merge-drops-a-later-arming.md) is often refused. The timeline goes with the key's folder, and a member that catches up dates calls by when it applied them. A call is still dated by a wrong clock if that was not put right while the stamp was ahead. `importpackage` by itself goes by stamps.
 
 ## What it gives up
 

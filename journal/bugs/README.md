@@ -8,11 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-740 of 765 are fixed, and 13 are physical limits.
+741 of 765 are fixed, and 13 are physical limits.
 
 ## Open
 
-- If a clock was once fast and you merge two stores a second time, a disarming from before the first merge can end a later arming. After such a merge, arm again what was armed since the first. ([Details](second-merge-drops-a-later-arming.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
@@ -102,7 +101,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [returning-member-pays-an-ended-ladder](returning-member-pays-an-ended-ladder.md) | 1 | lost data | fixed |
 | [rungs-without-members-lose-their-call](rungs-without-members-lose-their-call.md) | 1 | lost data | fixed |
 | [runs-vouch-for-an-older-store](runs-vouch-for-an-older-store.md) | 1 | lost data | fixed |
-| [second-merge-drops-a-later-arming](second-merge-drops-a-later-arming.md) | 1 | lost data | **open** |
+| [second-merge-drops-a-later-arming](second-merge-drops-a-later-arming.md) | 1 | lost data | fixed |
 | [second-restore-misses-the-fork](second-restore-misses-the-fork.md) | 1 | lost data | fixed |
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |

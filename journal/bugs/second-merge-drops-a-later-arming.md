@@ -1,15 +1,11 @@
 # second-merge-drops-a-later-arming
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** random calls and merges at two stores, against [the cure for the first merge](fast-node-outranks-a-new-stores-merge.md)
 - **Cases:** `later_arming_outlasts_a_second_merge_although_a_clock_was_once_fast`
-- **Tests:** none
-
-## Known issue
-
-If a clock was once fast and you merge two stores a second time, a disarming from before the first merge can end a later arming. After such a merge, arm again what was armed since the first.
+- **Tests:** `later_arming_outlasts_a_second_merge_although_a_clock_was_once_fast`
 
 ## How it showed
 
@@ -19,4 +15,14 @@ With a right clock it is armed. Without the first merge, the second is refused.
 
 ## Cause
 
-Not traced in the code. The first merge repeats the disarming above the fast stamps, and a repeat keeps no time. The new arming seems to pass for a copy of the old one, so that the two calls are never compared.
+By reading, the repeat of the disarming took the stamp after the backup's highest, and so did that store's next call. Two calls with one stamp were taken for rungs of one ladder, and never compared.
+
+Two guesses had been added to spare refusals: that a call of unknown time is a copy of one like it, and that of two related stores the lower stamp is the earlier. A repeat has no time either, so both could be wrong. And two calls that differed only in label or deadline were not compared.
+
+## Fix
+
+The guesses are gone. Only a call that both stores have with the same stamp is shared, unless each has counted that stamp out itself. Repeats begin half a second above the backup. Labels and deadlines count as a disagreement.
+
+## Cost
+
+After a wrong clock, a second merge of the same stores is usually refused if the first had to reorder calls. So is one that was cut short.

@@ -6,11 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::ops::RangeInclusive;
 
+use ferro_chain::hashing::sha256;
 use ferro_chain::{OutPoint, Tx, Txid};
+use ferro_wire::Writer;
 
 use super::lead::{Lead, RepeatStamps};
+use super::memo::Memo;
 use super::record::Terms;
 use super::stamps::Timestamp;
 use super::timeline::{MAX_COUNT_US, Timeline};
@@ -33,7 +35,8 @@ pub enum Subject {
 /// What a call says of a subject. The order of two matters only if they differ in this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Wish {
-    Keep,
+    /// With a hash of the label and the deadline, of which the later call's count.
+    Keep(u64),
     End,
     SpendBy(Txid),
 }
@@ -53,8 +56,6 @@ pub struct Merge<'a> {
     pub node: &'a History,
     /// The backup's.
     pub backup: &'a History,
-    /// Whether one of the stores has had records of the other.
-    pub is_related: bool,
 }
 
 /// Gives the later calls of a backup stamps above the node's.
@@ -89,7 +90,9 @@ impl History {
                 return self.note(stamp, [(Subject::Tx(**txid), Wish::End)]);
             }
             let funding = record.fuse.as_ref().and_then(|fuse| fuse.funding);
-            self.note_wanted(stamp, record.submitted_txs(), funding);
+            let deadline = record.fuse.as_ref().map(|it| it.blocks).or(record.deadline_height());
+            let terms = (record.memo.as_deref(), deadline);
+            self.note_wanted(stamp, record.submitted_txs(), funding, terms);
         }
     }
 
@@ -98,10 +101,17 @@ impl History {
         stamp: Timestamp,
         txs: impl Iterator<Item = &'a Tx>,
         funding: Option<OutPoint>,
+        (memo, deadline): (Option<&Memo>, Option<u32>),
     ) {
-        self.note(stamp, funding.map(|funding| (Subject::Channel(funding), Wish::Keep)));
-        for tx in txs {
-            self.note(stamp, [(Subject::Tx(tx.txid()), Wish::Keep)]);
+        let mut terms = Vec::new();
+        memo.unwrap_or(&Memo::default()).write(None, &mut terms).u32(deadline.unwrap_or(0));
+        let terms = u64::from_le_bytes(*sha256(&[&terms]).first_chunk().expect("it has 32"));
+        self.note(stamp, funding.map(|funding| (Subject::Channel(funding), Wish::Keep(0))));
+        let mut txs = txs.peekable();
+        while let Some(tx) = txs.next() {
+            // Other records may share its parents.
+            let wish = Wish::Keep(if txs.peek().is_none() { terms } else { 0 });
+            self.note(stamp, [(Subject::Tx(tx.txid()), wish)]);
             self.note(
                 stamp,
                 tx.outpoints().map(|it| (Subject::Coin(it), Wish::SpendBy(tx.txid()))),
@@ -125,20 +135,20 @@ impl History {
         self.stamps.last().map_or(Timestamp(0), |(stamp, _)| *stamp)
     }
 
-    /// Whether the call with this stamp may have come here by an import.
-    fn may_have_imported(&self, stamp: Timestamp) -> bool {
+    /// Whether the store is known to have counted this stamp out itself, while it was ahead of the clock.
+    fn has_counted(&self, stamp: Timestamp) -> bool {
         let time = self.timeline.time_of(stamp);
-        *time.start() == 0 && *time.end() < stamp.0
-    }
-
-    /// The stamp that one of its calls has among `others`, if it is from there or has gone there.
-    fn twin(&self, call: (Timestamp, Wish), others: &[(Timestamp, Wish)]) -> Option<Timestamp> {
-        let alike = others.iter().filter(|it| it.1 == call.1).map(|it| it.0);
-        alike.filter(|stamp| *stamp == call.0 || self.may_have_imported(call.0)).max()
+        *time.start() > 0 && *time.end() < stamp.0
     }
 }
 
 impl Merge<'_> {
+    /// The stamp that the node's repeats follow, if the backup's are up to `highest`. Its store counts on from that, and
+    /// a later merge must not take one of those calls for a repeat.
+    pub fn base_of_repeats(highest: Timestamp) -> Timestamp {
+        Timestamp(highest.0.saturating_add(5 * MAX_COUNT_US))
+    }
+
     /// The stamp just below the first of the node's calls that is later than a call of the backup, and not above it.
     pub fn outranked_at_node(self) -> Option<Timestamp> {
         let pairs = self.pairs().filter(|it| it.is_node_later == Some(true) && it.node < it.backup);
@@ -172,39 +182,35 @@ impl Merge<'_> {
             Some((*subject, self.node.calls.get(subject)?, theirs))
         });
         both.flat_map(move |(subject, ours, theirs)| {
-            let twins = Vec::from_iter(theirs.iter().map(|call| self.backup.twin(*call, ours)));
-            ours.iter().flat_map(move |&(node, wish)| {
-                let twin = self.node.twin((node, wish), theirs);
-                // The rungs of one ladder differ, and have one stamp.
-                let others = theirs.iter().zip(twins.clone());
-                let others =
-                    others.filter(move |(it, _)| it.1 != wish && it.0 != twin.unwrap_or(node));
-                others.map(move |(&(backup, _), their_twin)| {
-                    let is_node_later = match (twin, their_twin) {
-                        (Some(twin), None) => Some(twin > backup),
-                        (None, Some(twin)) => Some(node > twin),
-                        (Some(twin), Some(other)) => {
-                            Some(twin > backup).filter(|it| *it == (node > other))
-                        }
-                        (None, None) => self.is_node_later(node, backup),
+            // Two stores that count on from one stamp give the same to different calls.
+            let is_shared = |call: &(Timestamp, Wish)| {
+                theirs.contains(call)
+                    && !(self.node.has_counted(call.0) && self.backup.has_counted(call.0))
+            };
+            let shared = BTreeSet::from_iter(ours.iter().copied().filter(is_shared));
+            let mut pairs = Vec::new();
+            for (own, other) in ours.iter().flat_map(|own| theirs.iter().map(move |it| (own, it))) {
+                let (node, backup) = (own.0, other.0);
+                // The store that has both has put them in order. The rungs of one ladder have one stamp.
+                let is_ordered = shared.contains(own) || shared.contains(other);
+                if own.1 != other.1 && !(is_ordered && node == backup) {
+                    let is_node_later = if is_ordered {
+                        Some(node > backup)
+                    } else {
+                        self.is_node_later(node, backup)
                     };
-                    Pair { subject, node, backup, is_node_later }
-                })
-            })
+                    pairs.push(Pair { subject, node, backup, is_node_later });
+                }
+            }
+            pairs
         })
     }
 
     fn is_node_later(self, node: Timestamp, backup: Timestamp) -> Option<bool> {
         let (ours, theirs) =
             (self.node.timeline.time_of(node), self.backup.timeline.time_of(backup));
-        let follows =
-            |one: &RangeInclusive<u64>, other: &RangeInclusive<u64>| one.start() > other.end();
-        if follows(&ours, &theirs) || follows(&theirs, &ours) {
-            return Some(follows(&ours, &theirs));
-        }
-        // The store that it came from has since forgotten the lower one.
-        let (store, lower) = if node < backup { (self.node, node) } else { (self.backup, backup) };
-        (self.is_related && store.may_have_imported(lower)).then_some(node > backup)
+        let is_later = ours.start() > theirs.end();
+        (is_later || theirs.start() > ours.end()).then_some(is_later)
     }
 }
 

@@ -80,7 +80,7 @@ impl Origin {
     }
 
     /// Whether one of the two has had records of the other.
-    pub fn is_related(&self, other: &Self) -> bool {
+    fn is_related(&self, other: &Self) -> bool {
         other.reaches().any(|reach| is_named(&reach) && self.names(reach.run))
     }
 

@@ -52,9 +52,9 @@ pub async fn prepare(
     for line in lines_of(path, &ProgressBar::hidden())? {
         Line::read(&line?).bytes().iter().for_each(|bytes| theirs.add(bytes));
     }
-    let (is_related, top) = (store.is_related(backup), backup.stamp.max(theirs.highest().0));
+    let top = backup.stamp.max(theirs.highest().0);
     let (ours, highest) = history(client).await?;
-    let merge = Merge { node: &ours, backup: &theirs, is_related };
+    let merge = Merge { node: &ours, backup: &theirs };
     let since = merge.outranked_at_node();
     let raise = merge.raise_backup(Timestamp(highest.max(top))).filter(|_| since.is_none());
     let ceiling = raise.as_ref().map_or(top, |raise| raise.top().0);
@@ -65,13 +65,15 @@ pub async fn prepare(
     }
 
     let (ours, _) = history(client).await?;
-    let merge = Merge { node: &ours, backup: &theirs, is_related };
+    let merge = Merge { node: &ours, backup: &theirs };
     // Where the node's stamps tell their time, all its calls since the backup are known to be later.
     let taken =
         store.lead_of(backup).filter(|_| store.ahead.is_empty()).map(|_| Timestamp(backup.clock));
     let since =
         merge.outranked_at_node().into_iter().chain(taken).min().filter(|_| raise.is_none());
-    let behind = since.map(|since| ending_at(top, since)).filter(|it| store.lead_of(it).is_some());
+    let behind = since
+        .map(|since| ending_at(Merge::base_of_repeats(Timestamp(top)).0, since))
+        .filter(|it| store.lead_of(it).is_some());
     let mut disputes =
         merge.disputes(behind.as_ref().and_then(|it| store.lead_of(it)), raise.as_ref());
     if let Some(behind) = behind.filter(|_| disputes.is_empty())

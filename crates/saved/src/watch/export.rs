@@ -132,10 +132,11 @@ impl WatchChange {
             let wish = match item {
                 Item::Armed(armed) => {
                     let arming = armed.open().expect("an import is checked");
-                    history.note_wanted(*stamp, arming.all_txs(), armed.funding);
+                    let terms = (Some(&armed.memo), armed.blocks());
+                    history.note_wanted(*stamp, arming.all_txs(), armed.funding, terms);
                     None
                 }
-                Item::Watch(coin, _) => Some((Subject::Watch(*coin), Wish::Keep)),
+                Item::Watch(coin, _) => Some((Subject::Watch(*coin), Wish::Keep(0))),
                 Item::Tombstone(removal, _) => match *removal {
                     Removal::Watch(coin) => Some((Subject::Watch(coin), Wish::End)),
                     Removal::Armed(txid) => Some((Subject::Tx(txid), Wish::End)),

@@ -36,8 +36,10 @@ impl Side {
     /// As `ferro packages restore` does. Returns false if it refuses.
     fn merge(&mut self, other: &Self) -> bool {
         let (node, backup) = (&self.history(), &other.history());
-        let merge = Merge { node, backup, is_related: false };
-        let lead = merge.outranked_at_node().map(|since| Lead::above(other.ceiling, since));
+        let merge = Merge { node, backup };
+        let lead = merge
+            .outranked_at_node()
+            .map(|since| Lead::above(Merge::base_of_repeats(other.ceiling), since));
         let raise = merge.raise_backup(self.ceiling.max(other.ceiling)).filter(|_| lead.is_none());
         if !merge.disputes(lead, raise.as_ref()).is_empty() {
             return false;
