@@ -59,4 +59,5 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 - At 120 nodes the p99 of `ferro sim one-honest-peer` [rose](overdue-offers.md) from 2.8 to 3.9 s to 4.2 to 6.1.
 - `ferro sim --starve 400` fails its gates, before and after.
+- A fed relay read 250 to 500 of gossip's messages a second in a rehearsal's storm, and 100 in its calm. No metric tells their kinds apart. By reading, questions about vacancies may be a quarter.
 - `abandoning_just_after_a_conflict_ends_the_remainder_in_a_group` was once unproven ("an abandonment failed"), at a load of 200 on 32 cores. Eight more runs showed no error.

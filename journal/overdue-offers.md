@@ -102,7 +102,9 @@ Now [one table](../crates/relay/src/gossip/confirmed.rs) has the whole block, an
 | Before | 2.11 | 1.14 | 29.6 | 4 |
 | After | 1.17 | 1.12 | 28.4 | 1 |
 
-Both still fail their gates, with pools that trail by 24 s.
+Both still fail their gates, with pools that trail by 24 s. **Real relays that kept up showed no gain:** seven of each build took 20.2 µs for each transaction, in one run of `dense-relays --storm --mixed --rate 2000 --exits 60` with the dev profile. The gain on a starved host is not measured.
+
+Audits were left too: a starved relay already halves them, and each link's is what lets one honest peer suffice. `dense-relays` once failed to start on a crowded machine, with both builders waiting for a ready peer after its restart of them.
 
 ## A siege that left no honest link
 
