@@ -51,6 +51,8 @@ These are simulated, with one run each. The operator has 100 Mbit/s, and is give
 **So a starved builder's other rescues now wait while it takes a herd.** We did not trace where. Those that come on a courier's main link are judged among the repairs, which the herd used to be behind.
 The old sender was not run in that trouble.
 
+We guessed that carried rescues stand behind the herd in the intake, where both have one line for each link. The commit "Judge a herd that builders pass on beside their lone rescues, and not before them" gave herds a class of their own. Those p99s were 1.76 and 3.58 s, against 1.73 and 3.65, so it was removed. The next suspect is the link's express lane, which they also share.
+
 ## On one machine
 
     ferro bench --herd 15000 --nodes 44 --builders 40 --rate 100 --blocks 1 --block-interval 12

@@ -50,7 +50,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - 13 of the director's rescues missed their deadlines, probably unacknowledged at two starved relays. The log says neither a miss's node nor whether it was acknowledged.
 - The largest operator's node stayed on one block for 112 s, while its neighbours on that starved host advanced.
 - The judge counts -28 as wrong from a node that has been a block behind for 30 to 60 s, though the specification requires it.
-- A herd's operator on a shared host saves too slowly. [A starved builder's other rescues](herds-passed-on.md) wait 1.7 to 3.6 s during a herd, where they waited 0.2.
+- [A starved builder's other rescues](herds-passed-on.md) wait 1.7 to 3.6 s during a herd, where they waited 0.2.
 - The herd's last check wants all builders, and not 95%.
 - 52 payments were late after the cut. Its builders took 4 to 9 s to switch, and [relinking](crowded-builder.md) takes 12 to 18.
 - `bumps-split` once printed no report, in the rehearsal of 284.

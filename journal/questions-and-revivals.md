@@ -154,8 +154,26 @@ The rescues of [4.7 to 5.4 s at d86ee3c7](herds-passed-on.md#on-one-machine) did
 
 One ordinary call to cee50de8 got no answer in the first run. That is not traced, and the logs were not kept.
 
+## Where a wallet's node spends the time
+
+Probes logged every step of 10 ms or more, each slow write and each slow call. Only five cores were free, so these are 12 nodes and not the benchmark, with one run each.
+
+    ferro bench --hostile --nodes 12 --builders 4 --seconds 4 --rate 2000 --scale 40 --seed 9401
+
+| Run | Acknowledged in `reorg`, p50 and p99: by courier; by `sendrawtransaction`, s | Gates |
+|---|---|---|
+| Few attacks, 1,000 tx/s, full scale | 0.006, 0.023; 0.010, 0.024 | passed |
+| As above. A relay's loop had 0.15 core | 0.038, 0.076; **0.71, 2.66** | **16 rescues and 388 payments late** |
+| The same, with wallets' payments in the payments' class | 0.022, 0.083; 0.059, 0.29 | **1 of 368 payments late** |
+
+- **No long step holds a package up at its wallet's node.** The longest took 21 ms of CPU in the first run, and 77 in the second. A builder's took 124 and 85, both in gossip's class.
+- **In the first run, the one slow call waited for the disk.** The syncs of three nodes ended in the same millisecond, after 126 to 130 ms, while the fork's blocks were coming. We did not show that this is the 0.64 s, nor why the release would wait less.
+- **A wallet's payments starved in gossip's class.** A full loop gave them a third of 12 parts in 236, which was 4 to 14 ms a second. They now share the 64 parts of the carried payments. Strangers' calls stay with gossip. The release had the same class, so this is no regression.
+  The third run also had other changes, and a shorter reorganization of 22,000 transactions against 39,000. So the table overstates that gain.
+- **The slow rescues by `sendrawtransaction` came back in the third run**, at up to 6.6 s. Its twelve slowest payments were from two relays, were acknowledged within 0.4 s, and took 6.7 to 11.6 s while the branches were made. That fits the fallback to the courier at 6 s. Which builder lacked them is not traced.
+
 ## What is left
 
-- No run has met the goal of 0.35 s with `revived` counted. The next probe should time a rescue at its wallet's node during the switch.
+- No run has met the goal of 0.35 s with `revived` counted.
 - Three runs of 15 with the new retries had late ordinary payments. Another should log a carried payment's way through a switching builder's queues.
 - From the order to reorganize, a revived rescue still takes 3 to 8 s. Nearly all of that is the builders' own switch.

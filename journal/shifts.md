@@ -23,7 +23,7 @@ We had reckoned on a wait of under one second for each second run, and got two t
 
 They hold for a relay that is no member and has `gossip_verifiers` above 0, which a plan sets wherever nodes share a host.
 
-1. **The loop runs on a thread that is ten steps nicer than its process.** So do the workers that it starts. Relays that are all catching up then share the cores as before.
+1. **The loop runs on a thread that is ten steps nicer than its process.** So do the workers that it starts, and each shift has its own. Relays that are all catching up then share the cores as before.
 2. **Each submission moves it to the process's first thread for 0.1 s**, up to 10 s. The threads that read calls, verify their signatures and save them never give way.
 3. **A loop that is starved comes forward for 5 s.** That is one which has waited 30 times as long as it ran, as when programs that do not give way have all the cores.
 
@@ -36,11 +36,15 @@ The benchmark was changed so that all 8,000 closes went to one operator, and the
 
     ferro bench --herd 8000 --nodes 37 --builders 1 --rate 3500 --burst-rate 0 --blocks 1 --block-interval 72 --set gossip_verifiers=1
 
-| Alternately, in builds without LTO | The closes' p99, s | Their median | Late | The operator's share of a core |
+| Seeds 1 to 3 alternately, in builds without LTO | The closes' p99, s | Their median | Late | The operator's share of a core, in the first |
 |---|---|---|---|---|
-| One thread | 10.7 | 5.4 | 501 | 0.10 to 0.15 |
-| **Two shifts** | 2.8 | 1.6 | 0 | 0.37 |
+| One thread | 10.7, 6.1, 8.7 | 5.4, 3.3, 4.1 | 501, 0, 0 | 0.10 to 0.15 |
+| **Two shifts** | 2.8, 2.1, 2.6 | 1.6, 1.1, 1.6 | 0 | 0.37 |
+
+With 20 closes in one batch and 5,000 tx/s, they were acknowledged after 0.05 s against 0.14, in one pair of runs. We did not time a rescue that such a relay only carries.
 
 ## What it costs
 
 Niceness ends at 19. So where relays start at 10, gossip's verifier and the blocks' jobs no longer give way to the loop. While the neighbours verified the herd, a loop waited 20 times as long as it ran, against 10.
+
+A restart for a lost block must not inherit the low priority, so the first thread makes it. With that panic planted in the loop and in a job, a relay and a builder each started again at their usual priority. No test repeats that.
