@@ -124,7 +124,7 @@ impl Delivery {
         self.sender.forget(id);
     }
 
-    /// The same for one that has confirmed on our chain. It still goes to the builders that have
+    /// The same for one that has confirmed on our chain. If it may have a deadline, it still goes to the builders that have
     /// not answered: one may be on another branch, and would otherwise get it only along with our whole block.
     pub fn handle_confirmed(&mut self, id: ParcelId, now: Moment) {
         self.sender.handle_confirmed(id, now);

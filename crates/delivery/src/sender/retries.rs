@@ -1,4 +1,4 @@
-//! What follows when builders are silent: the one schedule of retries, as `docs/spec.md` has it.
+//! What follows when builders are silent: the one schedule of retries, whose times are in `docs/operating.md`.
 //!
 //! Silence can mean a carrier that drops parcels, which more copies cure, or an overloaded builder, which they make
 //! worse. Thousands of nodes meet the same overload together, so no budget of one node can bound that. Instead each
@@ -17,20 +17,23 @@ use crate::parcel::Attempt;
 use crate::refusals::{Prospect, Refused};
 use crate::{Context, Courier};
 
-/// The time between tries, and that before a rescue's first.
+/// The time between tries.
 pub(super) const STEP: Duration = Duration::from_millis(1_500);
+/// The time before a rescue's first.
 const RESCUES_WAIT: Duration = Duration::from_millis(800);
-/// The steps after which a few silent builders get a copy each, a payment goes by courier, and the rounds take over.
+/// The step at which a few silent builders get a copy each.
 const TO_EACH: u32 = 3;
+/// The step at which a payment goes by courier.
 const BY_COURIER: u32 = 4;
+/// The step at which the rounds take over.
 const LAST: u32 = 6;
 /// The builders that a payment goes to by courier once every carrier has failed to bring any answer.
 const FIRST_BY_COURIER: usize = 3;
-/// A parcel that most builders have never answered for goes on, at waits that double up to this.
+/// A parcel that most builders have never answered for goes on. Each wait is as long as its age, up to this.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
-/// For so long a few builders are asked about a close of a herd. The rest then wait for the herd's end, but no longer
-/// than this if one of the few has lacked it, and if none has.
+/// For so long only a few builders are asked about a close of a herd.
 const FEW_ASKED_FOR: Duration = Duration::from_secs(2);
+/// The rest wait for the herd's end, but no longer than this: if one of the few has lacked it, and if none has.
 const ALL_ASKED_BY: [Duration; 2] = [Duration::from_secs(3), Duration::from_millis(7_500)];
 /// Carriers cannot take more packages than this in time. Their signed answers would only keep the node from the rest.
 const MOST_GOING_ROUND: usize = 256;
