@@ -48,11 +48,12 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 [Its page](run-of-7404.md#the-failures-traced) has the evidence, and the cures to try.
 
 - 13 of the director's rescues missed their deadlines, probably unacknowledged at two starved relays. The log says neither a miss's node nor whether it was acknowledged.
-- The largest operator's node stayed on one block for 112 s, while its neighbours on that starved host advanced.
+- `a_gateway_and_an_electrum_server_speak_tls_to_their_node` once gave up waiting for the gateway to name the untrusted authority, on full cores. It is not traced.
+- A link sends a block's contents only behind its feed's backlog, so a starved relay's upstream is a silent source of blocks.
 - The judge counts -28 as wrong from a node that has been a block behind for 30 to 60 s, though the specification requires it.
 - [A starved builder's other rescues](herds-passed-on.md) wait 1.7 to 3.6 s during a herd, where they waited 0.2.
 - The herd's last check wants all builders, and not 95%.
-- 52 payments were late after the cut. Its builders took 4 to 9 s to switch, and [relinking](crowded-builder.md) takes 12 to 18.
+- [Relinking](crowded-builder.md) after a cut takes 12 to 18 s. A returning builder also receives over 1 MB/s of heartbeats' questions and answers.
 - `bumps-split` once printed no report, in the rehearsal of 284.
 
 ## Open since offers wait for the feed

@@ -37,9 +37,31 @@ Three builders are cut off, of which one is seven times slower, and each side ma
 
 **The first version was no better than nothing.** We had taken what a courier brings for rescues. But payments also go by courier once builders are silent, and they were ten times as many.
 
+## Payments
+
+[Among 7,404 nodes](run-of-7404.md#the-healed-cut), 52 payments that were still pooled at the healing came late. We first blamed their sources, which forget a payment once it confirms. But that was 8 s after the healing, and the first row of the table above still holds. They should have come by pool sync long before.
+
+In a later rehearsal a returning builder was listed 175,000 offers a second, and found 2,400 among them. In a profile of one with eleven fellows, pool sync's lists and sketches took 24% of the main thread, and the intake 11%. [The cause](bugs/returning-builder-lists-every-pool-in-turn.md) was that all passes took turns.
+
+Here a builder with 40,000 payments of its own is linked to 30 fellows that have 120,000 others. The round trip is 0.2 s, time is virtual, and judging takes none.
+
+| Passes that wait for no turn | It has all, s | Offers listed to it | Chunks that it named |
+|---|--:|--:|--:|
+| None, as before | 9.0 | 3,451,000 | 12.3 million |
+| 2 | 5.1 | 605,000 | 4.6 |
+| 3 | 4.8 | 734,000 | 4.8 |
+| **4** | **4.9** | **870,000** | **5.2** |
+| 8 | 5.2 | 1,417,000 | 6.8 |
+
+Four leaves room for one that is slow or hostile. What remains is a round trip for each page of 8,192. Starting each fellow at another feerate would save that, and lose the order of best first. It was not built.
+
+**The class by which a node catches up now has a weight of 80.** That is the chain while a near block is awaited, and then gossip while a builder's passes find much. They had 24 and 12, beside 64 for the payments that sources send again one by one. Its gain at a builder was not timed by itself. [At a starved relay](bugs/starved-relay-stays-on-one-block.md) it was.
+
+Relinking was left as it is. It is [bound by the builder's key exchanges](crowded-builder.md), so quicker dials would only take time from the above.
+
 ## What is left
 
-- **Ordinary payments are still late at a slow builder.** It has a minute's traffic to judge, which takes 12 s or more at the rates above. Only a cheaper admission, or an order by feerate, can cure that.
+- **Ordinary payments can still be late at a slow builder.** It has a minute's traffic to judge, and every fellow reads its whole pool too.
 - No run with over 200 nodes has ended, and none on real processes.
 - Among 200 simulated nodes, a builder had 5,800 packets a second of asks for heartbeats in the 5 s after the healing, against 110 before. By reading, most are between builders and their gossip peers, and so do not grow with the network. That is not shown.
 - A rescue of over 4 KiB is left to its source, and so is one whose coins only the other side's block has.

@@ -61,6 +61,6 @@ No rescue was late, but those payments still fail the gates. A builder took 202 
 
 ## The shares at present
 
-**Time is shared among classes, because identities are free.** When a node is busy, its main loop gives 8 parts to rescues, 6 to wallets' questions, 6 to the chain's tip, 8 to carried payments, 3 to gossip, 3 to other nodes' retries and questions, and 1 to strangers. A *stranger* is a link that anyone could have opened, and that has brought no fees. So ten thousand hostile links get no more time than ten. Within a class, the link that has lately cost least goes first.
+**Time is shared among classes, because identities are free.** When a node is busy, its main loop gives 8 parts to rescues, 6 to wallets' questions, 6 to the chain's tip, 8 to carried payments, 3 to gossip, 3 to other nodes' retries and questions, and 1 to strangers. A *stranger* is a link that anyone could have opened, and that has brought no fees. So ten thousand hostile links get no more time than ten. Within a class, the link that has lately cost least goes first. A node that is behind gives more to [the class by which it catches up](returning-builders.md#payments).
 
 **Fees buy a better class.** Each sat of new fees that a link brings earns it 1 µs of credit, up to 1 s. A courier's credit follows its identity to a new link, and a builder remembers at least 16,384 couriers until it restarts.

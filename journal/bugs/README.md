@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-741 of 765 are fixed, and 13 are physical limits.
+743 of 767 are fixed, and 13 are physical limits.
 
 ## Open
 
@@ -519,6 +519,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [resting-ladder-shows-a-dead-rung](resting-ladder-shows-a-dead-rung.md) | 2 | broken promise | fixed |
 | [restore-completes-no-group](restore-completes-no-group.md) | 2 | broken promise | fixed |
 | [restore-stops-an-older-member](restore-stops-an-older-member.md) | 2 | broken promise | fixed |
+| [returning-builder-lists-every-pool-in-turn](returning-builder-lists-every-pool-in-turn.md) | 2 | broken promise | fixed |
 | [returning-follower-deposes-a-distant-leader](returning-follower-deposes-a-distant-leader.md) | 2 | broken promise | fixed |
 | [rival-of-a-side-member-stops-a-ladder](rival-of-a-side-member-stops-a-ladder.md) | 2 | broken promise | fixed |
 | [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
@@ -533,6 +534,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [starting-node-withholds-fired-justices](starting-node-withholds-fired-justices.md) | 2 | broken promise | fixed |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | fixed |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
+| [starved-relay-stays-on-one-block](starved-relay-stays-on-one-block.md) | 2 | broken promise | fixed |
 | [tombstones-use-up-the-reserve](tombstones-use-up-the-reserve.md) | 2 | broken promise | fixed |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
 | [undone-conflict-leaves-a-beaten-remainder](undone-conflict-leaves-a-beaten-remainder.md) | 2 | broken promise | fixed |

@@ -195,6 +195,7 @@ impl MainLoop {
     /// Breaks if the node must stop, and otherwise says whether nothing is left.
     fn take_inputs(&mut self, started: Moment) -> ControlFlow<(), bool> {
         let mut now = started;
+        self.scheduler.favoured = self.node.catches_up_by();
         self.stopwatch.start();
         while let Some(turn @ (work, source)) = self.next_turn(now) {
             if now >= started + TURN || self.has_urgent_output && work != Work::Rescues {

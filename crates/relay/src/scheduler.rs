@@ -12,6 +12,9 @@ const LEAD: Duration = Duration::from_micros(500);
 /// The same for the sources of one class, which share it equally. Inputs gather for this long, and are then
 /// judged, verified and answered together.
 const SOURCES_LEAD: Duration = Duration::from_millis(1);
+/// The weight of the class by which a node is catching up. Being behind makes work for all the others, and would last
+/// for as long as they stay busy. Only rescues weigh more.
+const CATCHING_UP: u64 = 80;
 
 /// Time on a link for rescues uses up this many times as much credit. Nearly all that an honest one brings earns
 /// more, and a flood must not buy the first class with a few cheap bumps.
@@ -55,6 +58,8 @@ pub type Turn = (Work, Source);
 pub struct Scheduler {
     classes: Shares<{ Work::ALL.len() }>,
     sources: [Shares<{ Source::ALL.len() }>; Work::ALL.len()],
+    /// The class by which the node is catching up, if it is.
+    pub favoured: Option<Work>,
 }
 
 impl Work {
@@ -99,7 +104,8 @@ impl Scheduler {
     /// Notes how long a turn took.
     pub fn charge(&mut self, (work, source): Turn, took: Duration) {
         let took = nanos(took);
-        self.classes.spend(work as usize, took.div_ceil(work.weight()));
+        let weight = if self.favoured == Some(work) { CATCHING_UP } else { work.weight() };
+        self.classes.spend(work as usize, took.div_ceil(weight));
         self.sources[work as usize].spend(source as usize, took);
     }
 }
@@ -132,6 +138,17 @@ mod tests {
                 turns.iter().all(|count| count.abs_diff(100 * work.weight()) <= 5),
                 "{turns:?}"
             );
+        }
+    }
+
+    #[test]
+    fn a_node_that_is_behind_gives_more_time_to_catching_up_than_to_all_but_rescues() {
+        for favoured in [Work::Tip, Work::Fresh] {
+            let mut scheduler = Scheduler { favoured: Some(favoured), ..Scheduler::default() };
+            let mut turns = [0; Work::ALL.len()];
+            (0..10_000).for_each(|_| turns[take_turn(&mut scheduler, |_| true).0 as usize] += 1);
+            let ahead = Work::ALL.map(|work| turns[work as usize] > turns[favoured as usize]);
+            assert_eq!(ahead, Work::ALL.map(|work| work == Work::Rescues), "{turns:?}");
         }
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ferro_chain::{Chain, ChainEvent, ChainOutcome, ChainView, Checked, HeaderId, StoreError};
 use ferro_pool::Listing;
+use ferro_relay::scheduler::Work;
 use ferro_saved::Saved;
 use ferro_sync::blocks::{Blocks, Context};
 use ferro_sync::readiness::Readiness;
@@ -20,6 +21,9 @@ const READING: Duration = Duration::from_millis(100);
 
 /// Half a block interval. Even on a crowded machine a rush of full blocks is over sooner, and gossip must go on then.
 const LATE_TIP: Duration = Duration::from_secs(30);
+
+/// A node with time to spare has a block sooner than this.
+const USUAL_TIP: Duration = Duration::from_millis(500);
 
 /// A tip is near if so many blocks lead to it, and [`NEAR_BYTES`] are undone at most: a tie has ended.
 const NEAR_BLOCKS: usize = 2;
@@ -67,6 +71,15 @@ impl Node {
         let Self { chain, blocks, .. } = self;
         let has_sources = || chain.skipped_bodies().all(|id| blocks.has_source(id, chain));
         !(chain.backfill_heights().is_empty() || chain.is_backfilling() && has_sources())
+    }
+
+    /// The class of work by which the node is catching up, if it is: first with the chain, and then with its fellows' pools.
+    pub fn catches_up_by(&self) -> Option<Work> {
+        let trails = self.readiness.trails_for(&self.situation()) >= USUAL_TIP;
+        if trails && (self.is_tip_late() || self.is_next_tip_near()) {
+            return Some(Work::Tip);
+        }
+        self.gossip.is_refilling(self.clock.now).then_some(Work::Fresh)
     }
 
     /// Whether better blocks than the tip have been awaited for so long that they must come before gossip.

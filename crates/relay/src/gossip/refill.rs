@@ -48,6 +48,11 @@ impl Gossip {
         counted.map(|(&link, _)| if is_read(link) { 1 } else { -1 }).sum::<i32>() >= 0
     }
 
+    /// Whether this is a builder that is finding much in its neighbours' pools.
+    pub fn is_refilling(&self, now: Moment) -> bool {
+        self.sync.is_refilling(now)
+    }
+
     /// Forgets that any have been, and reads them all again.
     pub fn ask_for_best_of_pools(&mut self, now: Moment) {
         self.sync.ask_for_best(now);

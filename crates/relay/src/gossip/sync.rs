@@ -11,7 +11,7 @@
 //! A relay with a feed, or with no time, makes its passes as its [effort](super::effort) allows, its upstream's first.
 //!
 //! After a partition the ten seconds depend on a pass, so it does not wait for a peer that is still fetching our
-//! newest block.
+//! newest block. A builder that is finding much is *refilling*. Its fellows all list the same, so a few passes run ahead.
 //!
 //! What lost to a conflict here may be anywhere in a neighbour's pool, and the neighbour has no
 //! reason to offer it again. So when coins become cheaper to spend, we ask who spends them.
@@ -41,6 +41,12 @@ const SKETCHED_CHUNKS: (u64, u64) = (2_000_000, 4_000_000);
 const STRANGERS_WAIT: Duration = Duration::from_secs(2);
 /// The chunks that one request of a pass covers, and the most offers that it asks for.
 const FULL_PAGE: (usize, u16) = (32_768, MAX_PAGE_OFFERS);
+/// A builder is refilling once its passes have found this many packages in one tick.
+const REFILLING_FINDS: u64 = 128;
+/// That lasts until the next pages have had time to bring more.
+const REFILLING_FOR: Duration = Duration::from_secs(1);
+/// The passes that then wait for no turn. One peer serves about 10,000 payments a second.
+const LEADING_PASSES: usize = 4;
 /// About how long the packages of a full page take to judge, with real signatures.
 const PAGE_JUDGING: Duration = Duration::from_millis(200);
 /// A page that takes longer than this was held up by its sender, and not by the distance.
@@ -74,6 +80,9 @@ pub(super) struct PoolSync {
     budget: Budget,
     /// The links that are to be sent a sketch, in turn.
     due: VecDeque<LinkId>,
+    /// What all passes had found at the last tick.
+    finds: u64,
+    refills_until: Moment,
 }
 
 /// What else the node is doing, at a tick.
@@ -170,6 +179,8 @@ impl PoolSync {
             stale_before: Moment::START,
             budget: Budget::new(SKETCHED_CHUNKS.0, SKETCHED_CHUNKS.1, now),
             due: VecDeque::new(),
+            finds: 0,
+            refills_until: now,
         }
     }
 
@@ -216,6 +227,10 @@ impl PoolSync {
     /// Whether a pass through this peer's pool is under way, or has yet to begin.
     pub(super) fn is_passing(&self, link: LinkId) -> bool {
         self.peers[&link].is_pressing()
+    }
+
+    pub(super) fn is_refilling(&self, now: Moment) -> bool {
+        now < self.refills_until
     }
 
     /// Reads every pool again from the top.
@@ -312,7 +327,7 @@ impl PoolSync {
     ) {
         self.ask_about_vacancies(common, cx);
         let (effort, now) = (&common.effort.asking, cx.clock.now);
-        let (mut probes, mut due) = (VecDeque::new(), Vec::new());
+        let (mut at_once, mut due) = (VecDeque::new(), Vec::new());
         for (&link, neighbour) in &common.neighbours {
             for branch in std::mem::take(&mut self.progress(link).awaited_branches) {
                 self.check_branch(link, branch, cx);
@@ -326,19 +341,42 @@ impl PoolSync {
                 || occupation.upstream == Some(link)
                 || now >= peer.sketched + URGENT_AFTER;
             if peer.needs_probe() {
-                probes.push_back(link);
+                at_once.push_back(link);
             } else if effort.allows(neighbour, is_urgent, now) {
                 due.push((peer.sketched + STRANGERS_WAIT * neighbour.is_stranger().into(), link));
             }
         }
         due.sort_unstable();
+        let before = std::mem::replace(&mut self.finds, common.stats.listed_finds);
+        // More pages would only fill a narrow network.
+        let may_refill = cx.roots.key.is_some() && cx.strain.narrow_bytes.is_none();
+        if may_refill && self.finds - before >= REFILLING_FINDS {
+            self.refills_until = now + REFILLING_FOR;
+        }
+        let leading = self.leading_passes(common, now);
+        at_once
+            .extend(due.extract_if(.., |(_, link)| leading.contains(link)).map(|(_, link)| link));
         due.truncate(match effort.is_sparing() {
             true => usize::from(!occupation.is_trailing),
-            false if occupation.is_fetching => 1,
+            false if occupation.is_fetching || self.is_refilling(now) => 1,
             false => usize::MAX,
         });
-        self.due = probes;
+        self.due = at_once;
         self.due.extend(due.into_iter().map(|(_, link)| link));
+    }
+
+    /// The passes that are furthest down, while refilling. Taking turns, forty would each list all before any went deeper.
+    /// A peer that claims to be far down only takes a place here, and the others keep their turns.
+    fn leading_passes(&self, common: &Common, now: Moment) -> Vec<LinkId> {
+        let running = self.peers.iter().filter(|(link, peer)| {
+            let is_stuck = peer.owed.is_some() && now - peer.asked > LONGEST_ROUND_TRIP;
+            let is_fit = peer.is_level && !is_stuck && !common.neighbours[link].is_stranger();
+            self.is_refilling(now) && peer.is_running && is_fit
+        });
+        let mut running =
+            Vec::from_iter(running.map(|(link, peer)| (peer.next, peer.round_trip, *link)));
+        running.sort_unstable();
+        running.into_iter().take(LEADING_PASSES).map(|(.., link)| link).collect()
     }
 
     /// A link has been opened. While sketches are scarce, the peer must answer a probe before it costs one.

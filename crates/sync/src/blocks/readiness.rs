@@ -117,14 +117,16 @@ impl Blocks {
             .take_if(|_| neighbours.all(|neighbour| neighbour.better_block(chain).is_none()));
     }
 
-    /// Starts every wait over if this node has been paused or starved. The answers may be lying
-    /// unread, and to take that for silence would be to answer clients from an old tip.
+    /// Holds no peer to the time for which this node has been paused or starved. The answers may be lying
+    /// unread, and to take that for silence would be to answer clients from an old tip. The rest of the time
+    /// still counts, or a node whose every timer is late would wait for a silent peer for ever.
     pub(super) fn excuse_own_stall(&mut self, now: Moment) {
-        if now - self.wake_at > PULSE {
+        let stall = now - self.wake_at;
+        if stall > PULSE {
             self.wait.start_over(now);
             for neighbour in self.neighbours.values_mut() {
                 neighbour.awaited_since = now;
-                neighbour.asked.iter_mut().for_each(|ask| ask.at = now);
+                neighbour.asked.iter_mut().for_each(|ask| ask.at = now.min(ask.at + stall));
             }
         }
     }

@@ -184,3 +184,28 @@ fn short_stalls_hardly_slow_a_refill() {
     let took_ms = refill_ms(200);
     assert!(took_ms <= 4_000, "{took_ms}");
 }
+
+/// Each side holds what the other lacks at every feerate, so no sketch matches, and each fellow lists all that it has.
+#[test]
+fn a_builder_that_returns_from_a_cut_has_its_fellows_pools_in_time() {
+    const FELLOWS: u8 = 30;
+    let mut mesh = Mesh::with_builders(1 + FELLOWS, 1 + FELLOWS);
+    (mesh.has_receipts, mesh.delay) = (true, Duration::from_millis(100));
+    let fellows = 1..=usize::from(FELLOWS);
+    let payments = Vec::from_iter((0..160_000).map(|coin| payment(coin, 2_000 + u64::from(coin))));
+    for (coin, tx) in payments.iter().enumerate() {
+        let side = if coin % 4 == 0 { 0..=0 } else { fellows.clone() };
+        side.for_each(|index| mesh.submit_verified(index, tx));
+    }
+    mesh.run_ms(2_000);
+    fellows.for_each(|fellow| mesh.link(0, fellow));
+    let is_full = |_: &u64| {
+        mesh.run_ms(100);
+        mesh.members[0].pool.len() == payments.len()
+    };
+    let took_ms = (100..30_000).step_by(100).find(is_full);
+    // Dials and judging take no time here, and need the rest of the ten seconds.
+    assert!(took_ms.is_some_and(|took_ms| took_ms <= 6_000), "{took_ms:?} ms");
+    let stats = mesh.members[0].gossip.stats();
+    assert!(stats.offers <= 10 * stats.accepted && stats.duplicate_bodies == 0, "{stats:?}");
+}

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ferro_wire::blocks::BlockMessage;
+
 use super::rig::{Net, ONE_WAY, payments, seconds};
 use crate::blocks::Blocks;
 
@@ -48,4 +50,18 @@ fn the_blocks_of_a_rush_that_wait_for_the_pool_share_one_reading_of_it() {
     let stats = net.nodes[0].blocks.stats();
     assert_eq!((net.height(0), net.nodes[0].listings), (6, 1));
     assert_eq!((stats.transactions_matched, stats.transactions_fetched), (6_000, 0));
+}
+
+#[test]
+fn a_node_whose_every_timer_is_late_still_leaves_a_silent_source() {
+    let mut net = Net::new(3);
+    net.nodes[0].blocks.set_short_of_time(true);
+    net.mine(&[1, 2], payments(0..100));
+    net.nodes[1].tamper = Box::new(|sent| matches!(sent, BlockMessage::Tip { .. }).then_some(sent));
+    (1..3).for_each(|peer| net.link(0, peer));
+    for _ in 0..10 {
+        net.run_for(4 * ONE_WAY);
+        net.now += Duration::from_millis(2_500);
+    }
+    assert_eq!((net.height(0), net.nodes[0].blocks.stats().timeouts), (1, 1));
 }

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ferro_node::Input;
+use ferro_node::{Input, Node};
 use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_wire::{Lane, LinkId, Message, Moment, Purpose};
 
@@ -70,6 +70,7 @@ impl Host {
         timers: [Moment; Work::ALL.len()],
         world: &mut Surroundings<'_>,
     ) {
+        self.backlog.scheduler.favoured = self.node().and_then(Node::catches_up_by);
         let (began, Backlog { scheduler, calls, links }) = (self.now, &mut self.backlog);
         let is_waiting = |(work, source): Turn| match source {
             Source::Calls => work == Work::Rescues && !calls.is_empty(),
