@@ -21,7 +21,7 @@ With another fee coin, or with the commitment alone, the row stayed. But it was 
 
 ## Fix
 
-A submission [keeps the slot](../../crates/saved/src/calls/bequest.rs) of an armed row whose state it shows, as a fired record does. And a row that stays refuses the next state while a record offers its own. The state is the transaction that spends the `funding`, or any if none was named. So a payment that only funds the child takes no slot.
+A submission [keeps the slot](../../crates/saved/src/calls/bequest.rs) of an armed row whose state it shows, as a fired record does. And a row that stays refuses the next state while a record offers its own. The state is the transaction that spends the `funding`, or any if none was named. So a payment that only funds the child takes no slot, if the `funding` is named. If it is not, and the package has a parent that is saved here, the next state is refused although none is public.
 
 ## Cost
 

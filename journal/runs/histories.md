@@ -144,3 +144,18 @@ The audits of the two stopped runs each asked for over 15,000 quotes, one at a t
 | 980035 | A real breach, and probably [this bug](../bugs/members-pick-different-payers.md) |
 
 The checker still fails the records that had bugs. So the goal of 20 clean seeds is met for the narrow workload, and not for the wide one.
+
+## Forty more seeds
+
+Narrow seeds 731001 to 731020 and wide seeds 732001 to 732020 ran four at once on three cores of a busy machine, with their data in memory. Those up to 16 used a release build of e2247589. Those from 17 on used a debug build with the two fixes below. The checker was not changed.
+
+All 20 narrow seeds passed, and 15 of the wide. So the goal of 20 clean seeds is still not met for the wide workload.
+
+| Seed | Traced to |
+|---|---|
+| 732005 | [A bug](../bugs/bump-leaves-a-parent-to-a-conflicted-record.md), now fixed. It lost a parent. |
+| 732007 | [A form that a fix had left](../bugs/split-brings-an-armed-deadline-forward.md#cost), now fixed. A justice paid its top rung early. |
+| 732008 | The false alarm of 980029. A ladder waited under a full relay's floor while every builder held it. The checker asks for its first member's status, and three ladders shared that. |
+| 732012, 732020 | A false alarm that was not taught. The gateway's status came from a member that was cut off before the last climb, and said `may_be_stale`, as the specification allows. |
+
+The tests of both fixes fail without them.
