@@ -57,6 +57,9 @@ Four leaves room for one that is slow or hostile. What remains is a round trip f
 
 **The class by which a node catches up now has a weight of 80.** That is the chain while a near block is awaited, and then gossip while a builder's passes find much. They had 24 and 12, beside 64 for the payments that sources send again one by one. Its gain at a builder was not timed by itself. [At a starved relay](bugs/starved-relay-stays-on-one-block.md) it was.
 
+**With eight fellows, both changes together gain little.** A real builder with a core of its own was cut off for 50 s at 3,270 tx/s, and then lacked 111,000 pooled transactions. It had all of a sample of 200 after 6.4 s, for 7.2 before, and its main loop was busy for 5.7 s of the first ten, for 6.4. That is one run of each, without LTO.
+One machine had no room for thirty real fellows, so the run's lateness itself was not reproduced, and only a large run can show that it is gone.
+
 Relinking was left as it is. It is [bound by the builder's key exchanges](crowded-builder.md), so quicker dials would only take time from the above.
 
 ## What is left
