@@ -20,7 +20,9 @@ There were 28 runs with 551 faults. These 18 held: `mixed`, `timer` and `disks` 
 | `tls` 9341 | B3: an outbid ladder stayed out for 12 s | Its group had no leader, and so does not climb. |
 | The same | O1 | The check's. `setnetworkactive` took 3 s. |
 
+Three more runs, with 71 faults, were of a debug build with the cures for merges and early closes. `accounts+restores` 9601 and `herds` 9602 held. `accounts+group` 9600 failed only by a member's first 2 s.
+
 ## Beside it
 
-- Of 78 random histories of two stores with wrong clocks, two failed. They showed [a loss at the second merge](../bugs/second-merge-drops-a-later-arming.md).
+- Of 78 random histories of two stores with wrong clocks, two failed. They showed [a loss at the second merge](../bugs/second-merge-drops-a-later-arming.md). With its cure, both held, and so did 49 new ones with more merges.
 - The fuzzers had no accounts, labels or slots, and now have a target for them. The `wire` target failed within seconds on a greeting's further bytes, which the format allows.
