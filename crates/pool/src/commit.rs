@@ -4,7 +4,7 @@
 use ferro_chain::Tx;
 use ferro_linearize::FeeRate;
 
-use crate::graph::{Stage, TxSlot};
+use crate::graph::{ChunkKeys, Stage, TxSlot};
 use crate::stored::Stored;
 use crate::{AddCause, Change, Pool, RemoveCause};
 
@@ -24,24 +24,25 @@ impl Pool {
         stage.remove_descendants();
         stage.split();
         stage.solve_within(&mut self.solver, budget_ops);
-        self.begin_commit(&stage, cause);
-        self.graph.attach(stage);
+        let detached = self.begin_commit(&stage, cause);
+        self.graph.attach(stage, detached);
     }
 
     /// Takes out the clusters that `stage` has copied, and drops the members that it removes. The
-    /// caller then stores the new ones, and attaches the stage.
-    pub(crate) fn begin_commit(&mut self, stage: &Stage, cause: RemoveCause) {
+    /// caller then stores the new ones, and attaches the stage in place of the chunks that this returns.
+    pub(crate) fn begin_commit(&mut self, stage: &Stage, cause: RemoveCause) -> ChunkKeys {
         if self.displaced.len() > 0 {
             for slot in stage.clusters_with_removals().flatten().filter_map(|node| node.slot) {
                 self.displaced.mark_around(&self.graph.payload(slot).tx);
             }
         }
         stage.removed().for_each(|slot| self.note_departure(slot));
-        self.graph.detach(stage);
+        let detached = self.graph.detach(stage);
         for slot in stage.removed().rev() {
             self.lookup.remove(&self.graph.payload(slot).tx, slot);
             self.release(slot, cause);
         }
+        detached
     }
 
     /// Stores a new transaction, which the caller then attaches.

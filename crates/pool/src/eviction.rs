@@ -116,7 +116,7 @@ impl Pool {
         let tx = &self.graph.payload(chunk.slot).tx;
         self.displaced.mark_around(tx);
         self.lookup.remove(tx, chunk.slot);
-        self.graph.detach_cluster(chunk.slot);
+        self.graph.detach_alone(chunk);
         self.release(chunk.slot, RemoveCause::Evicted);
     }
 

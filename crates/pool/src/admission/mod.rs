@@ -436,7 +436,7 @@ impl Pool {
         // One transaction alone must outbid all that it replaces.
         let held = if is_joint { self.held_coins(&stage) } else { Vec::new() };
 
-        self.begin_commit(&stage, RemoveCause::Replaced);
+        let detached = self.begin_commit(&stage, RemoveCause::Replaced);
         for twin in &resolved.lighter[..swaps] {
             self.swap_witness(twin.slot, twin.tx, cause);
         }
@@ -448,7 +448,7 @@ impl Pool {
             let stored = Stored { is_winner, is_joint, ..stored };
             stage.assign(node, self.store(stored, stage.nodes()[node].feerate, cause));
         }
-        self.graph.attach(stage);
+        self.graph.attach(stage, detached);
         self.note_cheaper(held);
         self.keep_displaced(displaced);
     }

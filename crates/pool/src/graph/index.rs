@@ -3,7 +3,9 @@
 use std::cmp::Ordering;
 use std::ops::{Bound, Range};
 
+use ferro_chain::prefetch;
 use ferro_linearize::{FeeRate, Histogram};
+use smallvec::SmallVec;
 
 use super::page::{HINT_BITS, Key};
 use super::sorted::SortedSet;
@@ -24,6 +26,9 @@ pub struct ChunkKey {
     /// The cluster's arrival number, then a byte each for the positions where it starts and ends.
     rank: u64,
 }
+
+/// The chunks of a few clusters.
+pub type ChunkKeys = SmallVec<[ChunkKey; 4]>;
 
 pub struct ChunkIndex {
     keys: SortedSet<ChunkKey>,
@@ -163,6 +168,22 @@ impl ChunkIndex {
     pub fn remove(&mut self, key: ChunkKey) {
         assert!(self.keys.remove(&key), "every chunk is indexed");
         self.uncount(key);
+    }
+
+    /// Removes `old` and adds `new`. A chunk that is in both stays where it is, and the others' pages arrive together.
+    pub fn exchange(&mut self, mut old: ChunkKeys, mut new: ChunkKeys) {
+        old.sort_unstable_by_key(|key| key.rank);
+        new.retain(|key| {
+            let twin = old.binary_search_by_key(&key.rank, |other| other.rank).ok();
+            let is_same =
+                |at: &usize| (old[*at].feerate(), old[*at].slot) == (key.feerate(), key.slot);
+            twin.filter(is_same).map(|at| old[at].slot = TxSlot::NONE).is_none()
+        });
+        old.retain(|key| key.slot != TxSlot::NONE);
+        old.iter().chain(&new).take(prefetch::BATCH).for_each(|key| self.keys.prefetch(key));
+        old.into_iter().for_each(|key| self.remove(key));
+        new.into_iter().for_each(|key| self.insert(key));
+        self.follow_block_end();
     }
 
     /// Removes the chunks whose first members are `leaving`, and adds `arriving`, in one pass.

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use ferro_linearize::{FeeRate, TxSet};
 
 pub use cluster::Cluster;
-pub use index::{ChunkIndex, ChunkKey};
+pub use index::{ChunkIndex, ChunkKey, ChunkKeys};
 use slab::Slab;
 pub use slot_set::TxSlotSet;
 pub use stage::{ClusterLimit, Solver, Stage};
@@ -130,35 +130,41 @@ impl<T> TxGraph<T> {
         &mut node.payload
     }
 
-    /// Takes out the clusters that `stage` has copied.
-    pub fn detach(&mut self, stage: &Stage) {
+    /// Takes out the clusters that `stage` has copied, and returns their chunks. Many will come back as they
+    /// were, so they stay in the index until [`attach`](Self::attach), and nobody may read it meanwhile.
+    #[must_use]
+    pub fn detach(&mut self, stage: &Stage) -> ChunkKeys {
+        let mut keys = ChunkKeys::new();
         for slot in stage.loaded_clusters() {
-            self.detach_cluster(slot);
+            let cluster = match self.nodes[slot.0].cluster {
+                ALONE => self.lone_cluster(slot),
+                number => {
+                    self.unfinished.remove(&number);
+                    self.clusters.remove(number)
+                }
+            };
+            keys.extend(cluster.keys());
+            self.note_touched(&cluster);
         }
+        keys
     }
 
-    /// Takes out the cluster of `slot`.
-    pub fn detach_cluster(&mut self, slot: TxSlot) {
-        let cluster = match self.nodes[slot.0].cluster {
-            ALONE => self.lone_cluster(slot),
-            number => {
-                self.unfinished.remove(&number);
-                self.clusters.remove(number)
-            }
-        };
-        cluster.keys().for_each(|key| self.index.remove(key));
-        self.note_touched(&cluster);
+    /// Takes out a transaction that has no relatives.
+    pub fn detach_alone(&mut self, chunk: ChunkKey) {
+        self.index.remove(chunk);
+        self.touched.iter_mut().for_each(|touched| touched.push(chunk.slot));
     }
 
-    /// Puts in the clusters of `stage`, whose transactions must all have slots by now.
-    pub fn attach(&mut self, stage: Stage) {
+    /// Puts in the clusters of `stage`, whose transactions must all have slots by now, for those that were `detached`.
+    pub fn attach(&mut self, stage: Stage, detached: ChunkKeys) {
+        let mut keys = ChunkKeys::new();
         for cluster in stage.into_clusters() {
             let cluster = self.named(cluster);
-            cluster.keys().for_each(|key| self.index.insert(key));
+            keys.extend(cluster.keys());
             self.note_touched(&cluster);
             self.link(cluster);
         }
-        self.index.follow_block_end();
+        self.index.exchange(detached, keys);
     }
 
     /// Puts in a transaction that has just been stored, and has no relatives.
@@ -201,8 +207,8 @@ impl<T> TxGraph<T> {
             stage.load(self, slot);
             stage.split();
             stage.solve_all(solver);
-            self.detach(&stage);
-            self.attach(stage);
+            let detached = self.detach(&stage);
+            self.attach(stage, detached);
         }
     }
 
