@@ -27,7 +27,6 @@ impl Pool {
         if !is_alone || !self.may_enter_alone(new) {
             return Ok(None);
         }
-        self.graph.index().prefetch(new.feerate());
         match self.check_last_witnesses(resolved, 0, options) {
             Err(refusal) if refusal.reason == Reason::Unverified => return Ok(None),
             answer => answer?,

@@ -1,7 +1,7 @@
 //! Every chunk of every cluster, best first.
 
 use std::cmp::Ordering;
-use std::ops::{Bound, Range};
+use std::ops::{Bound, Range, RangeBounds};
 
 use ferro_chain::prefetch;
 use ferro_linearize::{FeeRate, Histogram};
@@ -32,6 +32,8 @@ pub type ChunkKeys = SmallVec<[ChunkKey; 4]>;
 
 pub struct ChunkIndex {
     keys: SortedSet<ChunkKey>,
+    /// It counts as one of them, and joins them once its page has had time to arrive.
+    newest: Option<ChunkKey>,
     vbytes: u64,
     fee_sat: i64,
     histogram: Histogram,
@@ -135,6 +137,7 @@ impl ChunkIndex {
     pub fn new(block_vbytes: u64) -> Self {
         Self {
             keys: SortedSet::default(),
+            newest: None,
             fee_sat: 0,
             vbytes: 0,
             histogram: Histogram::default(),
@@ -146,13 +149,15 @@ impl ChunkIndex {
     }
 
     pub fn insert(&mut self, key: ChunkKey) {
-        assert!(self.keys.insert(key), "a chunk is indexed once");
+        self.keys.prefetch(&key);
+        self.place_newest();
+        self.newest = Some(key);
         self.count(key);
     }
 
-    /// Asks for the place of a new chunk, and does not wait for it.
-    pub fn prefetch(&self, feerate: FeeRate) {
-        self.keys.prefetch(&ChunkKey::of_newcomer(feerate));
+    fn place_newest(&mut self) {
+        let is_new = self.newest.take().is_none_or(|key| self.keys.insert(key));
+        assert!(is_new, "a chunk is indexed once");
     }
 
     fn count(&mut self, key: ChunkKey) {
@@ -166,7 +171,8 @@ impl ChunkIndex {
     }
 
     pub fn remove(&mut self, key: ChunkKey) {
-        assert!(self.keys.remove(&key), "every chunk is indexed");
+        let is_newest = self.newest.take_if(|newest| *newest == key).is_some();
+        assert!(is_newest || self.keys.remove(&key), "every chunk is indexed");
         self.uncount(key);
     }
 
@@ -177,7 +183,8 @@ impl ChunkIndex {
             let twin = old.binary_search_by_key(&key.rank, |other| other.rank).ok();
             let is_same =
                 |at: &usize| (old[*at].feerate(), old[*at].slot) == (key.feerate(), key.slot);
-            twin.filter(is_same).map(|at| old[at].slot = TxSlot::NONE).is_none()
+            let twin = twin.filter(is_same);
+            twin.inspect(|at| old[*at].slot = TxSlot::NONE).is_none()
         });
         old.retain(|key| key.slot != TxSlot::NONE);
         old.iter().chain(&new).take(prefetch::BATCH).for_each(|key| self.keys.prefetch(key));
@@ -188,6 +195,7 @@ impl ChunkIndex {
 
     /// Removes the chunks whose first members are `leaving`, and adds `arriving`, in one pass.
     pub fn replace(&mut self, leaving: &TxSlotSet, arriving: SortedSet<ChunkKey>) {
+        self.place_newest();
         arriving.iter_back().for_each(|key| self.count(key));
         let mut keys = std::mem::take(&mut self.keys);
         let keep = |key: &ChunkKey| {
@@ -213,16 +221,25 @@ impl ChunkIndex {
 
     /// The chunks behind `after`, best first.
     pub fn iter_after(&self, after: Option<ChunkKey>) -> impl Iterator<Item = ChunkKey> {
-        self.keys.iter_from(after.map_or(Bound::Unbounded, Bound::Excluded))
+        self.iter_from(after.map_or(Bound::Unbounded, Bound::Excluded))
+    }
+
+    fn iter_from(&self, start: Bound<ChunkKey>) -> impl Iterator<Item = ChunkKey> {
+        let newest = self.newest.filter(|key| (start, Bound::Unbounded).contains(key));
+        merged(self.keys.iter_from(start), newest, ChunkKey::lt)
+    }
+
+    fn iter_back_from(&self, end: ChunkKey) -> impl Iterator<Item = ChunkKey> {
+        merged(self.keys.iter_back_from(end), self.newest.filter(|key| *key < end), ChunkKey::gt)
     }
 
     /// The chunk just ahead of `key`.
     pub fn ahead_of(&self, key: ChunkKey) -> Option<ChunkKey> {
-        self.keys.iter_back_from(key).next()
+        self.iter_back_from(key).next()
     }
 
     pub fn worst_first(&self) -> impl Iterator<Item = ChunkKey> {
-        self.keys.iter_back()
+        merged(self.keys.iter_back(), self.newest, ChunkKey::gt)
     }
 
     /// The best chunk that the next block has no room for.
@@ -255,12 +272,12 @@ impl ChunkIndex {
             (ChunkKey::LAST, self.vbytes)
         };
         let found = if ahead_vbytes > depth_vbytes {
-            self.keys.iter_back_from(mark).find(|key| {
+            self.iter_back_from(mark).find(|key| {
                 ahead_vbytes -= key.vbytes();
                 ahead_vbytes <= depth_vbytes
             })
         } else {
-            self.keys.iter_from(Bound::Included(mark)).find(|key| {
+            self.iter_from(Bound::Included(mark)).find(|key| {
                 let fits = ahead_vbytes + key.vbytes() <= depth_vbytes;
                 ahead_vbytes += if fits { key.vbytes() } else { 0 };
                 !fits
@@ -290,12 +307,57 @@ impl ChunkIndex {
     }
 }
 
+/// `keys`, with `extra` in front of the first that it `precedes`.
+fn merged(
+    keys: impl Iterator<Item = ChunkKey>,
+    mut extra: Option<ChunkKey>,
+    precedes: impl Fn(&ChunkKey, &ChunkKey) -> bool,
+) -> impl Iterator<Item = ChunkKey> {
+    let mut keys = keys.peekable();
+    std::iter::from_fn(move || {
+        let is_next = |extra: &mut ChunkKey| keys.peek().is_none_or(|key| precedes(extra, key));
+        extra.take_if(is_next).or_else(|| keys.next())
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn every_walk_agrees_with_a_sorted_list_after_each_exchange() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let (mut index, mut clusters) = (ChunkIndex::new(9_000), vec![ChunkKeys::new(); 100]);
+        let spelled = |key: ChunkKey| (key, key.feerate(), key.slot);
+        for _ in 0..3_000 {
+            // There are so few feerates that a chunk often comes back, or one that only sorts as it does.
+            let (arrival, chunks) = (rng.random_range(0..100), rng.random_range(0..5));
+            let new = ChunkKeys::from_iter((0..chunks).map(|at| {
+                let feerate = FeeRate::new(rng.random_range(1..3), 100 * rng.random_range(1..3));
+                ChunkKey::new(feerate, TxSlot(rng.random_range(0..2)), arrival as u64, at..at + 1)
+            }));
+            index.exchange(std::mem::replace(&mut clusters[arrival], new.clone()), new);
+
+            let mut all = Vec::from_iter(clusters.iter().flatten().copied());
+            all.sort_unstable();
+            assert!(index.iter_after(None).map(spelled).eq(all.iter().copied().map(spelled)));
+            assert!(index.worst_first().eq(all.iter().rev().copied()));
+            for key in &clusters[arrival] {
+                let at = all.binary_search(key).unwrap();
+                assert!(index.iter_after(Some(*key)).eq(all[at + 1..].iter().copied()));
+                assert_eq!(index.ahead_of(*key), all[..at].last().copied());
+            }
+            let mut vbytes = 0;
+            let left_out = all.into_iter().find(|key| {
+                vbytes += key.vbytes();
+                vbytes > 9_000
+            });
+            assert_eq!(index.first_left_out(), left_out);
+        }
+    }
 
     #[test]
     fn hints_never_contradict_the_order_of_chunks() {
