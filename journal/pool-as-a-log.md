@@ -64,6 +64,48 @@ It saves a fortieth of a full block's cost. But a branch's blocks, and those tha
 
 **Inlining libsecp256k1's multiplication**, by the C compiler's limits, with and without BMI2. Three programs on one core took 59.5 to 60.7 µs for a signature, and then 66.7 to 67.4.
 
+## The storm on hosts of 52
+
+[The run of 7,404](run-of-7404.md#a-relays-cost) blamed the rebuilding of clusters, and fresh pages. Four real hosts of 52 relays were then profiled in the storm.
+
+| Share of a host, % | Between blocks | At the herd's block | At the reorganization |
+|---|--:|--:|--:|
+| Real signatures, about | 17 | 14 | 48 |
+| Admission; swapping clusters in | 4; 1.6 | 1.6; 0.7 | 0.3; 0.1 |
+| The allocator's three dearest functions | 3 | 2.5 | 1 |
+| Zeroing fresh pages | 0.4 | 6 | 2 |
+
+**Rebuilding once a batch would gain little.** A cluster that is joined has 2.6 members on average, and most of the time of a swap is the index's cache misses. So we changed the index.
+
+- **A chunk that comes back as it was stays where it is**, and the pages of the others are asked for together. Leaving them alone [had once shown no gain](pool-memory.md#what-did-not-help), by the clock.
+- **The newest chunk waits beside the pages** until the next one comes, so that its page has time to arrive. Every walk merges it in.
+
+A throwaway program replayed five minutes of the peak workload into a full pool, with blocks. Three builds shared a core, on a machine with four times more work than cores, and `perf` counted.
+
+| ms in the graph; in all of the pool | Seed 2 | Seed 1 | Seed 2 again |
+|---|--:|--:|--:|
+| e2247589 | 1,330; 3,115 | 1,296; 2,937 | 1,448; 3,541 |
+| Unchanged chunks stay | 1,149; 2,797 | 1,141; 2,902 | 1,241; 3,137 |
+| And the newest waits | 1,018; 2,774 | 979; 2,625 | 1,109; 3,125 |
+
+Each takes an eighth off the graph, and both a ninth off the pool. By the profiles that is 1 to 2% of a relay, which was not measured on real nodes. All three ended with pools of the same count and fees.
+
+**The rest lost.** A relay's figures are of nine that shared one core, each fed by a builder, with the variants in alternate seats.
+
+| Tried | Result |
+|---|---|
+| Asking for a batch's pooled parents and their clusters ahead | An admission took 6.60 and 6.74 µs, against 6.25 and 6.57. Every input pays for the few that have one. |
+| Freeing a block's transactions in the order of their addresses | 7% off the allocator, which is 0.3% of a relay. |
+| jemalloc, with huge pages | 15.2 µs a transaction against 15.0, and 9 MiB less. Its own functions took a third less, and others more. |
+| jemalloc as it comes, on relays without a feed | 27.3 to 28.1 µs, against 22.6 and 23.5 with huge pages, and 22 MiB less. |
+| Never giving memory back | 8.2 µs against 8.3, where seats differ by 0.4, and 9 MiB more. Zeroing did not fall in two blocks. Over six it fell by about 30 ms a block. |
+| libsecp256k1 as in `secp256k1-sys` 0.14.1, which inlines its multiplication | 41.5 to 43.2 µs a signature, against 42.1 and 43.2. BMI2 did not help either. |
+
+So our guess about fresh pages was wrong too: **they are mostly the heap's growth**, and not memory that was given back. The same hosts spent 0.1% on zeroing at a later block.
+Remembering parsed keys would take 8% off the lab's signatures, but only because they all have one key, so we did not.
+
+The signatures at the reorganization are those of blocks whose transactions the relays had fallen too far behind to pool. We think that they are the herd's, whose 30,000 take a host of 52 about 12 s wherever they are checked.
+
 ## What was not built
 
 **The log, and the block in one walk.** A full block takes about 350 ms. Saving is 145, validation 85, matching 55, and the main loop 65, in slices of at most 9. Hashing and writing would stay. The walks that one walk would save cost 5 to 8 ms each, because each already asks for its memory ahead. The log needs a new store and a new `Tx` at once, and the model lacks eviction, replacement and reorganization. So relays stay at well over twice the model's cost, and their memory has not fallen.
