@@ -55,6 +55,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - The herd's last check wants all builders, and not 95%.
 - [Relinking](crowded-builder.md) after a cut takes 12 to 18 s. A returning builder also receives over 1 MB/s of heartbeats' questions and answers.
 - `bumps-split` once printed no report, in the rehearsal of 284.
+- The pool's model [fails with `FERRO_SEED=5860`](pool-as-a-log.md#the-storm-on-hosts-of-52), and so from `FERRO_EFFORT=15`. The test is wrong: `Traffic::bump` finds a recipe by txid, and a forged twin has taken its place.
 
 ## Open since offers wait for the feed
 

@@ -88,9 +88,14 @@ A throwaway program replayed five minutes of the peak workload into a full pool,
 | Unchanged chunks stay | 1,149; 2,797 | 1,141; 2,902 | 1,241; 3,137 |
 | And the newest waits | 1,018; 2,774 | 979; 2,625 | 1,109; 3,125 |
 
-Each takes an eighth off the graph, and both a ninth off the pool. By the profiles that is 1 to 2% of a relay, which was not measured on real nodes. All three ended with pools of the same count and fees.
+Each takes an eighth off the graph, and both a ninth off the pool. All three ended with pools of the same count and fees.
 
-**The rest lost.** A relay's figures are of nine that shared one core, each fed by a builder, with the variants in alternate seats.
+**On real nodes the gain is within the noise.** Nine relays shared one core, each fed by a builder, with two builds in alternate seats. They took 12.8 to 13.7 µs a transaction before, and 12.9 to 13.2 after, which is 1% less in the mean.
+The pool's own samples did not fall there. The newer build, which had seven other commits too, peaked 12 MiB higher. That was not traced.
+
+The model ran with `FERRO_EFFORT=20`, and one of its 24,000 histories failed, as it does without these changes. In seed 5860 the test bumps a valid transaction by the recipe of a forged twin, and the pool rightly refuses the bump.
+
+**The rest lost.** A relay's figures are from that arrangement of nine.
 
 | Tried | Result |
 |---|---|
