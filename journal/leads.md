@@ -47,6 +47,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 [Its page](run-of-7404.md#the-failures-traced) has the evidence, and the cures to try.
 
+- A builder with 60% of the bytes that it had been receiving [still got payments late](narrow-builders.md#after-the-run-of-7404) in one run of two, and its window regrows slowly.
 - 13 of the director's rescues missed their deadlines, probably unacknowledged at two starved relays. The log says neither a miss's node nor whether it was acknowledged.
 - `a_gateway_and_an_electrum_server_speak_tls_to_their_node` once gave up waiting for the gateway to name the untrusted authority, on full cores. It is not traced.
 - A link sends a block's contents only behind its feed's backlog, so a starved relay's upstream is a silent source of blocks.

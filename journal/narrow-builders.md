@@ -77,6 +77,22 @@ We infer that this befell the eight, since the run kept no record of single link
 9. **A narrow builder relies on four fellows**: the three nearest that are not narrow, and each of the others in turn. Those offer it everything at every tick, and share its window. The rest offer nothing, and are asked for no pages.
 10. **The window also narrows while most heartbeats are 40 ms late.** Links that carry only heartbeats show too few losses, and a queue can stand without any.
 
+These are single runs of `narrow-builder --builders 12 --relays 5 --rate 1000 --exits 80`, on a crowded machine. The builder had been receiving about 5 Mbit/s. No client calls a builder there, so they show rules 9 and 10 together, and say nothing of 7 and 8.
+
+| Mbit/s; seed | | The exit's p99 by courier; without one, s | Payments' p99, s | Late |
+|---|---|--:|--:|--:|
+| 4; 2 | Before | 0.64; 0.59 | 8.6 | 0 |
+| | After | 0.56; 0.75 | 2.9 | 0 |
+| 3; 1 | Before | 1.27; 1.39 | 11.3 | 27 |
+| | After | 0.56; 0.72 | 9.2 | 0 |
+| 3; 2 | After | 0.82; 0.60 | **11.8** | **27** |
+
+In the last, rescues and names took 220 of 375 kB a second, and payments got a third of what they needed. The window then took 3 s to grow from 16 kB to 67, on a free link. Quicker growth was not tried.
+One more run from before, beside two compilers on its cores, had 14 late and 18,147 untimed transactions undelivered at its end. We did not trace it.
+
+The simulator tells of no loss, so rule 9 never acts there. Among 1,000 nodes its counts were the same as before, for the 30 s of `some-slow` and the 15 s of `all-slow` that we had time for.
+`BATCH` was left alone. By arithmetic, twice as long would save about 1,200 packets a second of 18,400, and put the farthest receipts past a payment's first retry.
+
 ## What failed
 
 - **Fetching the best first** kept rescues to 0.7 s, and left the cheapest payments for 14.8 s. So all that makes the next block goes in its order.

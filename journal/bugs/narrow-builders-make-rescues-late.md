@@ -19,4 +19,4 @@ A builder received 51 Mbit/s, and the shaper's short queue dropped packets. Abou
 
 A builder [reads its losses from the kernel, sheds, and fetches within one window](../narrow-builders.md). It no longer repeats what a rival keeps out of its own pool. That page says which runs have shown this, and which have not.
 
-It came back among 7,404 nodes. The link stayed full, so a busy source's connection was stuck for the whole cap, and gossip was no second way. Builders now [retry no outbid package, and a narrow one relies on four fellows](../narrow-builders.md#after-the-run-of-7404).
+It came back among 7,404 nodes. The link stayed full, so a busy source's connection was stuck for the whole cap, and gossip was no second way. Builders now [retry no outbid package, and a narrow one relies on four fellows](../narrow-builders.md#after-the-run-of-7404). Payments can still be late where the link has too little room for them.
