@@ -154,7 +154,7 @@ def make_history(node, disk, chance, steps):
             else:
                 raise Unproven(f"a call kept failing: {reply}")
         elif draw < 0.95 or not node.getblockcount():
-            spendable = [tx for tx in chain_of(marks[-1][2], blocks)[-6:] if node.gettxout(tx.txid, 0, False)]
+            spendable = [tx for tx in chain_of(marks[-1][2], blocks)[-6:] if tx.out(0).value >= 1_000 + step and node.gettxout(tx.txid, 0, False)]
             txs = [Tx([tx.out(0)], 1_000 + step, outputs=2) for tx in spendable[:2]]
             txs += [Tx([coin(next(unconfirmed))], 1_000, outputs=20) for _ in range(chance.randrange(4))]
             blocks[node.block(*txs)] = (marks[-1][2], txs)
