@@ -138,6 +138,10 @@ These machines were the worst that we have had: seven builders lost 27 to 58% of
 That fits the run of 7,404, where the director's p99 was 2.7 to 3.6 s in every class and that of the other observers 0.5 to 0.9, and it may be all that happened to the eight rescues there. A post now has each rescue 20 s early and asks nothing until it is due.
 Its news is awaited 20 s longer, and judged by the times in it. The ten seconds and the fifteen are unchanged.
 
+## Do the cures for those profiles make 52 fit?
+
+The same rehearsal is played with the cures for offers, narrow builders, herds and nodes that are behind. It decides whether the last large run has 12,000 nodes.
+
 ## Three failures, traced
 
 This is the run of 312. **Shown** means that the hosts' records, the profiles or the metrics of six relays show it. **Read** means that it is only read from the code of 65ca5c73. No cure has been tried.
