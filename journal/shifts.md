@@ -25,7 +25,7 @@ They hold for a relay that is no member and has `gossip_verifiers` above 0, whic
 
 1. **The loop runs on a thread that is ten steps nicer than its process.** So do the workers that it starts, and each shift has its own. Relays that are all catching up then share the cores as before.
 2. **Each submission moves it to the process's first thread for 0.1 s**, up to 10 s. The threads that read calls, verify their signatures and save them never give way.
-3. **A loop that is starved comes forward for 5 s.** That is one which has waited 30 times as long as it ran, as when programs that do not give way have all the cores.
+3. **A loop that is starved comes forward for 0.1 s.** That is one which has waited 30 times as long as it ran, as when programs that do not give way have all the cores.
 
 It is not the default, because a relay would then give way to every other program on its host.
 
@@ -42,6 +42,12 @@ The benchmark was changed so that all 8,000 closes went to one operator, and the
 | **Two shifts** | 2.8, 2.1, 2.6 | 1.6, 1.1, 1.6 | 0 | 0.37 |
 
 With 20 closes in one batch and 5,000 tx/s, they were acknowledged after 0.05 s against 0.14, in one pair of runs. We did not time a rescue that such a relay only carries.
+
+## On real hosts
+
+Rule 3 first gave 5 s. On [hosts of 52](rehearsals-with-faults.md#do-the-cures-for-those-profiles-make-52-fit) the loops then ran in the background when calm, but in the storm nine tenths of their time was in the foreground, and the herd failed as before.
+Submissions explain a twentieth. By the kernel's weights, 47 loops that are forward leave another 0.023 core, so it waits 43 times as long as it runs, and comes forward too. The host never leaves that state.
+With 0.1 s after each review, at most a sixth are forward, and the others wait 12 times as long as they run. That was computed, and first ran among 12,000.
 
 ## What it costs
 

@@ -23,8 +23,9 @@ const PER_SUBMISSION: (Duration, Duration) = (Duration::from_millis(100), Durati
 /// The background's wait for cores is judged this often.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// It is starved if it has waited so many times as long as it ran, for most of that time. Programs that do not give way
-/// must then have the cores, so it does not either for this long.
-const STARVED: (f64, Duration) = (30., Duration::from_secs(5));
+/// must then have the cores, so it does not either for this long. That is short, since a relay that is forward starves its
+/// neighbours, and a host of them would all stay there.
+const STARVED: (f64, Duration) = (30., Duration::from_millis(100));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Shift {
@@ -161,6 +162,21 @@ mod tests {
         };
         assert_eq!(shifts_after(7, 490), [Shift::Foreground, Shift::Background]);
         assert_eq!([shifts_after(35, 465), shifts_after(1, 50)], [[Shift::Background; 2]; 2]);
+    }
+
+    #[test]
+    fn a_loop_that_stays_starved_is_mostly_in_the_background() {
+        let mut roster = Roster::new(true);
+        let is_forward = |ms: &u32| {
+            let now = Moment::START + MS * *ms;
+            let shift = roster.shift(0, now);
+            if shift == Shift::Background {
+                roster.review(|| CoreTimes { ran: MS * *ms / 50, waited: MS * *ms }, now);
+            }
+            shift == Shift::Foreground
+        };
+        let forward_ms = (0..60_000).filter(is_forward).count();
+        assert!((6_000..12_000).contains(&forward_ms), "{forward_ms}");
     }
 
     #[cfg(target_os = "linux")]
