@@ -142,6 +142,25 @@ Its news is awaited 20 s longer, and judged by the times in it. The ten seconds 
 
 The same rehearsal is played with the cures for offers, narrow builders, herds and nodes that are behind. It decides whether the last large run has 12,000 nodes.
 
+**It still does not fit, and [missed 13 of 31 lines](../results/scale/rehearsals/424-cured/goals.txt).** That was one run, of a merge whose code is nearly that of f6800234, with a stale profile. The machines were better too, so the gain is not all the code's.
+
+| | Before | With the cures |
+|---|--:|--:|
+| The relays' hosts were idle: calm; storm | 14%; 2% | 33%; 2% |
+| Offers that a calm relay heard, a second | 4,600 | 340 |
+| Late in the storm: the network's own; the director's | 378; 291 | 23; 34 |
+| The p99 of the network's own by courier; without one; by `sendrawtransaction`, s | 4.4; 11.7; 24.7 | 0.96; 0.58; 6.4 |
+| A full block to the median node, at worst, s | 32 | 14 |
+| Late closes of the herd | 8,987 | 9,900 |
+
+All but two of the director's late rescues waited over ten seconds for their acknowledgement, and 21 were at the herd's largest operator. None was late because of a narrowed builder.
+[The two shifts](shifts.md#on-real-hosts) did nothing in the storm, since every loop had come forward.
+
+**We chose 12,000 for the last run, although no rehearsal at 52 has passed.** A second run of 7,404 would very likely fail too, on its narrow builders and its slowest machines, and would tell us little that is new.
+A rehearsal is also harder on a relay's host than the real thing: four hosts take all of the director's rescues, and the stand-ins' neighbours carry for hundreds of relays.
+
+**The question for that run:** do 12,000 real nodes meet the calm's goals, do builders hold 9,600 couriers through the storm, and what is late when every host is full?
+
 ## Three failures, traced
 
 This is the run of 312. **Shown** means that the hosts' records, the profiles or the metrics of six relays show it. **Read** means that it is only read from the code of 65ca5c73. No cure has been tried.
