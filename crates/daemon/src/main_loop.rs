@@ -161,6 +161,7 @@ impl MainLoop {
                 self.set_gathering(None);
             }
             if shift == Shift::Background {
+                self.node_clock();
                 self.roster.review(CoreTimes::now, started);
             } else {
                 restart_if_wanted();
@@ -348,7 +349,7 @@ impl MainLoop {
 
     /// Reads are no inputs, so this is also where they find out about a pause.
     fn is_holding(&mut self) -> bool {
-        let clock = clock_at(self.links.now());
+        let clock = self.node_clock();
         if self.node.was_paused(clock) {
             self.holding.note_pause(!self.held.is_empty());
             self.feed(Input::Timer);
@@ -437,10 +438,20 @@ impl MainLoop {
     }
 
     fn feed(&mut self, input: Input) {
-        self.node.handle(clock_at(self.links.now()), input);
+        let clock = self.node_clock();
+        self.node.handle(clock, input);
         self.handle.set_committed(self.node.committed());
         self.storage.note_chain(&self.node);
         self.carry_out();
+    }
+
+    /// Reads the clock for the node. Giving way is no pause, after which it would refuse rescues until it had every block.
+    fn node_clock(&mut self) -> Clock {
+        let clock = clock_at(self.links.now());
+        if self.shift == Shift::Background && self.node.was_paused(clock) {
+            self.node.allow_for_wait(clock, self.roster.waited(CoreTimes::now()));
+        }
+        clock
     }
 
     fn start_writes(&mut self) {

@@ -62,6 +62,11 @@ impl Roster {
         Shift::Background
     }
 
+    /// The background thread's wait for a core since its last review. `totals` are that thread's.
+    pub(crate) fn waited(&self, totals: CoreTimes) -> Duration {
+        self.reviewed.map_or(Duration::ZERO, |(_, before)| totals.since(before).waited)
+    }
+
     /// Looks whether the background thread is starved, if that is due. `totals` reads that thread's.
     pub(crate) fn review(&mut self, totals: impl FnOnce() -> CoreTimes, now: Moment) {
         if self.reviewed.is_some_and(|(at, _)| now < at + REVIEW_EVERY) {

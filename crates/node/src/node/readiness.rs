@@ -14,6 +14,8 @@ use crate::{Node, Output, Reply};
 
 /// An idle node runs this often, or it could not tell a short pause from its own sleep.
 const PULSE: Duration = Duration::from_millis(250);
+/// A stopped machine's threads may also seem to have waited for a core, so no more of that is believed.
+const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 impl Node {
     /// Whether the node may judge and save packages, climb ladders and sign blocks.
@@ -105,6 +107,14 @@ impl Node {
     /// Whether the node has been paused since its last input. If so, give it one before reading from it.
     pub fn was_paused(&self, clock: Clock) -> bool {
         self.time_suspended(clock) > PAUSE || clock.now - self.clock.now > PAUSE
+    }
+
+    /// Takes note that its thread has `waited` for a core since the last input. That much of the gap is no pause.
+    pub fn allow_for_wait(&mut self, clock: Clock, waited: Duration) {
+        let gap = (clock.now - self.clock.now).saturating_sub(waited.min(LONGEST_WAIT));
+        if gap <= PAUSE && self.time_suspended(clock) <= PAUSE {
+            self.clock = clock;
+        }
     }
 
     /// The monotonic clock stands still while a machine is suspended.

@@ -420,7 +420,10 @@ impl Rescue {
         let (client, txs) = (self.shared.run.nodes[node].client.clone(), hex_all(txs));
         tokio::spawn(async move {
             sleep_until(at).await;
-            _ = timeout(PATIENCE, client.call::<Value>("submitpackage", (txs, 0))).await;
+            let reply = timeout(PATIENCE, client.call::<Value>("submitpackage", (txs, 0))).await;
+            if !matches!(reply, Ok(Ok(_))) {
+                eprintln!("an attacker's move at place {node} got no verdict: {reply:?}");
+            }
         });
     }
 

@@ -115,6 +115,21 @@ fn an_idle_relay_notices_a_pause_of_just_over_a_second_whenever_it_begins() {
 }
 
 #[test]
+fn a_wait_for_a_core_is_no_pause_but_the_rest_of_a_gap_is() {
+    for (gap_ms, waited_ms, is_pause) in
+        [(3_000, 2_900, false), (3_000, 1_000, true), (6_000, 6_000, true)]
+    {
+        let mut rig = chain_of(layout(1, 1, &[(1, 0)]), 1);
+        let mut clock = rig.clock();
+        (clock.now, clock.unix_ms) =
+            (clock.now + Duration::from_millis(gap_ms), clock.unix_ms + gap_ms);
+        rig.node_mut(1).allow_for_wait(clock, Duration::from_millis(waited_ms));
+        rig.node_mut(1).handle(clock, Input::Timer);
+        assert_eq!(rig.node(1).is_ready(), !is_pause, "{gap_ms} {waited_ms}");
+    }
+}
+
+#[test]
 fn a_woken_node_that_reaches_nobody_counts_as_cut_off() {
     for is_dead in [true, false] {
         let mut rig = chain_of(layout(1, 2, &[(1, 0)]), 1);
