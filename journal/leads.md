@@ -58,6 +58,16 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - `bumps-split` once printed no report, in the rehearsal of 284.
 - The pool's model [fails with `FERRO_SEED=5860`](pool-as-a-log.md#the-storm-on-hosts-of-52), and so from `FERRO_EFFORT=15`. The test is wrong: `Traffic::bump` finds a recipe by txid, and a forged twin has taken its place.
 
+## Open after the run of 12,000 nodes
+
+[Its page](run-of-12000.md#before-12000-can-pass) has the evidence.
+
+- A relay that has paused or fallen behind refuses rescues until it has every block. In a rehearsal that lasted over two minutes at a herd's operator. Its waits of 6 to 27 s before that are not traced.
+- Two cycled rescues of that rehearsal never came back. Their attackers' withdrawals had entered at stalled relays, and the replies were not logged. They now are.
+- The director stalls when many rescues are late.
+- The merge counts every pooled transaction as undelivered if one host is a block behind, and asks only once about a transaction whose node is slow.
+- The two judges disagree about 523 deadlines in the cut.
+
 ## Open since offers wait for the feed
 
 - At 120 nodes the p99 of `ferro sim one-honest-peer` [rose](overdue-offers.md) from 2.8 to 3.9 s to 4.2 to 6.1.

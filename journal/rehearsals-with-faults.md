@@ -1,6 +1,6 @@
 # Rehearsals with every fault
 
-**No rehearsal has passed, so 12,000 nodes are not ready.** The calm fits at 52 relays to a host, and the storm at 32. Nothing acknowledged was lost. [The run of 7,404 nodes](run-of-7404.md) followed these, and has the latest table of where the time goes.
+**No rehearsal has passed, and nor did [12,000 nodes](run-of-12000.md).** The calm fits at 52 relays to a host, and the storm at 32. Nothing acknowledged was lost. [The run of 7,404 nodes](run-of-7404.md) followed these.
 The last three sections here are of the rehearsal of 312.
 
 These follow [the run of 4,624](large-run.md), which had no power cut and could not say why its builders fell behind. [`large-run`](../lab/load/README.md#under-attack) now makes the plan with its schedule of faults, and `large-report` judges every goal.
@@ -159,7 +159,7 @@ All but two of the director's late rescues waited over ten seconds for their ack
 **We chose 12,000 for the last run, although no rehearsal at 52 has passed.** A second run of 7,404 would very likely fail too, on its narrow builders and its slowest machines, and would tell us little that is new.
 A rehearsal is also harder on a relay's host than the real thing: four hosts take all of the director's rescues, and the stand-ins' neighbours carry for hundreds of relays.
 
-**The question for that run:** do 12,000 real nodes meet the calm's goals, do builders hold 9,600 couriers through the storm, and what is late when every host is full?
+**The question for that run:** do 12,000 real nodes meet the calm's goals, do builders hold 9,600 couriers through the storm, and what is late when every host is full? It is [reported apart](run-of-12000.md).
 
 ## Three failures, traced
 

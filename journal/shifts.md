@@ -47,7 +47,7 @@ With 20 closes in one batch and 5,000 tx/s, they were acknowledged after 0.05 s 
 
 Rule 3 first gave 5 s. On [hosts of 52](rehearsals-with-faults.md#do-the-cures-for-those-profiles-make-52-fit) the loops then ran in the background when calm, but in the storm nine tenths of their time was in the foreground, and the herd failed as before.
 Submissions explain a twentieth. By the kernel's weights, 47 loops that are forward leave another 0.023 core, so it waits 43 times as long as it runs, and comes forward too. The host never leaves that state.
-With 0.1 s after each review, at most a sixth are forward, and the others wait 12 times as long as they run. That was computed, and first ran among 12,000.
+With 0.1 s after each review, at most a sixth are forward, and the others wait 12 times as long as they run. That was computed, and first ran [among 12,000](run-of-12000.md#relays). There the background had 38 to 63% of a host, and the foreground 2 to 9%. That run did not time its herd validly.
 
 **Giving way also looked like a pause.** One relay's turn took 1.1 s, of which 19 ms were computing. After a pause a node refuses submissions until it has every block that it knows of, and five relays did so for 7 to 20 s, while rescues waited.
 That those were such pauses is read from the code. The background loop now takes up to 4 s of its wait for a core out of a gap. A stopped process waits for no core, so it still notices.

@@ -88,6 +88,47 @@ fn what_a_builder_passes_on_patiently_takes_no_turn_from_the_rescues() {
     assert_eq!(received[1..], [(false, Work::Payments); 10]);
 }
 
+/// Whether a rescue is read that follows so many bytes of payments, for which the loop has no time.
+fn is_rescue_read_behind(backlog_bytes: usize) -> bool {
+    let ([outbound, inbound], runtime) = (LINKS, runtime());
+    let _entered = runtime.enter();
+    let mut links = dial_itself_as(true, &runtime);
+    let send =
+        |links: &mut Links, message| links.apply(LinkAction::Send { link: outbound, message });
+    loop {
+        assert!(links.now() < Moment::START + PATIENCE, "it is not greeted");
+        match next_event(&mut links) {
+            Some((Event::Incoming(incoming), _)) => links.accept(inbound, incoming),
+            Some((Event::Up { link, .. }, _)) if link == outbound => {
+                send(&mut links, hello(Purpose::Courier));
+            }
+            Some((Event::Message { .. }, _)) => break,
+            _ => {}
+        }
+    }
+    let finds_rescue = |links: &mut Links| {
+        links.flush();
+        links.look();
+        links.waiting()[Work::Rescues as usize]
+            && matches!(links.next_event(Work::Rescues), Some(Event::Message { .. }))
+    };
+    let body = Body::Questions([].into());
+    let payment = Message::from(Request::patient(1, body.clone()));
+    for _ in 0..backlog_bytes / (100 * payment.encoded_len()) {
+        (0..100).for_each(|_| send(&mut links, payment.clone()));
+        assert!(!finds_rescue(&mut links));
+    }
+    send(&mut links, Request::urgent(1, body).into());
+    (0..100_000).any(|_| finds_rescue(&mut links))
+}
+
+#[test]
+#[should_panic(expected = "known bug saturated-builder-does-not-recover")]
+fn a_rescue_is_read_behind_any_backlog_of_payments() {
+    assert!(is_rescue_read_behind(100_000));
+    assert!(is_rescue_read_behind(3 << 20), "known bug saturated-builder-does-not-recover");
+}
+
 #[test]
 fn the_chains_lane_is_read_past_a_backlog_but_not_past_the_greeting_and_the_hang_up_comes_last() {
     let [outbound, inbound] = LINKS;
