@@ -20,6 +20,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
   - In 700096 a confirmed ladder does not note a beaten ancestor of one of its dead rungs.
   - In 700365 a ladder with no acceptable rung shows one whose parent is missing, and its `asked` is false.
 - Two checks outside CI no longer get through their set-up, in either layout of the cases. `a_payment_on_an_island_leaves_after_a_restart` finds its payment off the island after a second, and `large_backup.py` waits in vain for its emptied builder.
+- [The closing of 69aafbdd](runs/closing-69aafbdd.md) found more checks to mend. `receipts-come` gives no time to a record whose parent has just been undone, although `holding` is then 0 for a round trip, which no document says. `trickled_junk_stops_a_builder` rolls a disk back under a witness that knows better. `health_is_not_ok_while_every_package_is_refused_for_the_quota` reads its control before the relay has a peer. The payments of `a_refill_finishes_when_payments_fill_their_share_of_the_quota` no longer fit its quota. Two cases of documented limits are not marked as such. The control of `forged_twin_gets_an_honest_relay_banned` fails, and a member of 5c6418f6 stops at a restored armed ladder: neither is traced.
 - `group_commits_while_many_armed_ladders_fire` did not pass once on two busy cores, and a time limit cut off the verdict. A second run, made to get that, passed.
 
 ## Read only

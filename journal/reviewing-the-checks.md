@@ -251,3 +251,22 @@ No attacker in the lab marks its offers as left to feeds, or sends junk as a Her
 - **Four missed a time**: the demo, the benchmark with full pools, the Electrum benchmark and the run on three hosts. The last three ran in the same 45 s. The hosts' report shows the cores 0.02% idle then, with a task waiting for one 93% of the time, and for the disk under 2%. Its relays run at a niceness of 10. For the other three, starvation is an inference: their logs show no fault.
 
 These four hold real processes to real seconds, so they can fail again beside other heavy work.
+
+## The review up to 69aafbdd
+
+Each of these was read by a model review that had not written it, unless the table says otherwise.
+
+| Change | What it does | Verdict |
+|---|---|---|
+| 81c2b0d8, the judges | An abandonment or a bump counts only for its own account, and a slot's states count as offered. | As strict. Without accounts and slots nothing changes. With them, another account's call excuses no loss. A state that was refused still counts as never offered, and `slot-quiet` and `slot-revoked` judge the rest. |
+| 81c2b0d8, S46 in the list of promises | It says "rescue" for "package". | It followed the specification of that time, which now has both again. No check rests on that line. |
+| dc606ced, power cuts | A history spends no output that is smaller than its fee. | As strict. It skips only what could not be built, draws the same random numbers, and judges as before. |
+| 77c4edf5, the judge of deliveries | No climb is owed if a builder takes the rung without its side members, and no rival of those outbids a first rung. | As strict. That is the specification's rule. |
+| 40b2dc6b, the `wire` fuzzer | A greeting may have further bytes. | As strict. The format says so, and every field is compared. |
+| 923e6bf3, W1 and W3 | A spend counts as pooled unless its entry is -5. One failure has a name of its own. | As strict. It still fails. |
+| 0f6dc4cd, `one-honest-peer` | A node that dialled nobody gets an honest link. | As strict. That is the scenario's premise, and other runs are the same. |
+| 8a8abfe3, the hostile benchmark | A builder's post hears of a rescue beforehand, and its news is judged by the times in it. | As strict. |
+| 4de2edc8, 8dddf930 and ea7a5ded | Edits to unit tests. | Neutral. |
+| 83465471, the check of the reference | The page writes repeated arguments once, and names Core's plain methods in three rows. | **Looser.** It compares the whole page, but no longer pins the usage of 22 methods. |
+| bf10ee70, the move to pytest | The cases moved, and 15 loops became decorators. | No second reading. A script showed the same 795 cases, the same syntax trees but for the decorator, and the same 273 in CI. |
+| fefaf3b6 and a28c210b | Unit tests name a class of work, and a helper takes a whole arming. | No second reading. By their authors' notes, no assertion changed. |

@@ -23,6 +23,7 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [One loop](one-loop.md) | The promise check on the new delivery and gossip, snapshots and TLS |
 | [Closing](closing.md) | The closing checks: faults, power cuts and simulated seeds on the release |
 | [Accounts, slots and herds](accounts-slots-and-herds.md) | The promise check's first runs with those, and every failure |
+| [Closing 69aafbdd](closing-69aafbdd.md) | Faults, power cuts, fuzzing and every black-box case, with each failure traced |
 | [Black-box checks](black-box.md) | What they ran to break the system, and then its fixes |
 | [Delivery](delivery.md) | 800 random histories, simulated faults at the full rate, and gossip under congestion |
 | [Starts](starts.md) | Cold starts with lost packets, 40 builders, 3,000 nodes and ldk-node |
