@@ -10,11 +10,12 @@ In the storm eleven slow builders fell behind, where 95% allows two, so 57,818 o
 Nodes of 69aafbdd, with a fresh profile, ran once on 276 virtual machines with 2,046 cores, with seed 7716. A builder had a host of 4 cores, or 6 if attacked, and 9,600 couriers. A relay had 0.15 core.
 The settings were those of [the run of 7,404](run-of-7404.md#what-was-run). **The mass exit had simulated signatures**, and no density has passed with real ones. Two late changes to [the shifts](shifts.md#on-real-hosts) had not been rehearsed.
 
-The storm was easier than planned in three ways:
+The storm was easier than planned in four ways:
 
 - **There was no reorganization.** Builder 0 makes it, and did not answer in time.
 - **The group's leader kept its power.** The group changed its leader two seconds before the cut.
 - **The narrow network lasted 12 s, and not 15.** Our order came late.
+- **The fill missed its time.** The emptiest builder's pool was 95% full at the start, and the emptiest relay's held nothing.
 
 | | Goal | 12,000 nodes | 7,404, at 66cf9181 |
 |---|--:|--:|--:|
