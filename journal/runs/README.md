@@ -6,7 +6,8 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 
 | | |
 |---|---|
-| [The final comparison](final-comparison.md) | This release beside 070efa2, and 12,000 simulated nodes |
+| [Beside f7429a71](beside-f7429a71.md) | The hostile and calm benchmarks and a relay's cost, with one failed run |
+| [The final comparison](final-comparison.md) | 639adf65 beside 070efa2, and 12,000 simulated nodes |
 | [Earlier figures](earlier-figures.md) | What the manual gave before the final comparison |
 | [Closing 070efa2](final.md) | Every closing run of that release |
 | [Hostile](hostile.md) | The main benchmark, before and after the first defences |
