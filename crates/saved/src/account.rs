@@ -52,7 +52,7 @@ impl Submitter {
         (self > Self::WALLET).then(|| self.0 - 1)
     }
 
-    pub(crate) fn is_wallet(self) -> bool {
+    pub(crate) fn is_named(self) -> bool {
         self != Self::STRANGER
     }
 

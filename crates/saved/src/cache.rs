@@ -272,7 +272,7 @@ impl Cache {
     fn outrank(&mut self, rank: Rank, now: Moment) {
         let Some(held) = self.take(rank) else { return };
         if now < held.new_until {
-            self.leaving[usize::from(!held.shown.record.submitter.is_wallet())]
+            self.leaving[usize::from(!held.shown.record.submitter.is_named())]
                 .begin(rank.1, held.bytes, now);
             self.held.insert(rank.1, Held { bytes: 0, ..held });
         } else {

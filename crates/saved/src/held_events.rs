@@ -69,7 +69,7 @@ impl HeldEvents {
 }
 
 fn wait_of(children: &[Txid], reconciler: &Reconciler, now: Moment) -> Option<Moment> {
-    let holders = reconciler.records.catalog.find(Subject::Tx(children[children.len() - 1]));
+    let holders = reconciler.records.catalog.candidates(Subject::Tx(children[children.len() - 1]));
     let keys = holders.filter_map(|(slot, _)| reconciler.key_of_climb(slot));
     keys.filter_map(|key| reconciler.records.store.climb_wait(key, now)).max()
 }

@@ -53,11 +53,11 @@ impl SubjectIndex {
         }
     }
 
-    pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = u32> {
+    pub(super) fn candidates(&self, subject: Subject) -> impl Iterator<Item = u32> {
         self.filed_under(self.tag(subject))
     }
 
-    /// What [`find`](Self::find) gives for each of `subjects`, without waiting for memory at each.
+    /// What [`candidates`](Self::candidates) gives for each of `subjects`, without waiting for memory at each.
     pub(super) fn find_all(&self, subjects: impl Iterator<Item = Subject>) -> Vec<u32> {
         self.find_places(subjects).into_iter().map(|(_, slot)| slot).collect()
     }

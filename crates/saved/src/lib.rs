@@ -243,7 +243,7 @@ impl Saved {
         {
             return self.calls.fail_at_once(id, &request, error);
         }
-        if !sequence.submitter.is_wallet() {
+        if !sequence.submitter.is_named() {
             return self.enter_as_stranger(id, request, sequence, cx);
         }
         if let Request::Abandon(txid) = request {
@@ -475,7 +475,11 @@ impl Saved {
 
     /// Whether an open record may have this transaction, as a member or an ancestor.
     pub fn holds(&self, txid: &Txid) -> bool {
-        self.reconciler.records.catalog.find(Subject::Tx(*txid)).any(|(_, entry)| entry.is_open())
+        self.reconciler
+            .records
+            .catalog
+            .candidates(Subject::Tx(*txid))
+            .any(|(_, entry)| entry.is_open())
     }
 
     /// A saved transaction that only the floor or the cap keeps out of the pool.
@@ -530,7 +534,7 @@ impl Saved {
             Some(own) => [usage(own)].into(),
             None => {
                 let owners = records.owners().chain(rows.owners()).chain([Submitter::WALLET]);
-                owners.filter(|owner| owner.is_wallet()).map(usage).collect()
+                owners.filter(|owner| owner.is_named()).map(usage).collect()
             }
         }
     }

@@ -532,7 +532,7 @@ impl Record {
         txids[..self.members.len()].sort_unstable();
         let mut bytes: SmallVec<_> = smallvec![self.rungs().len() as u8, self.members.len() as u8];
         txids.iter().for_each(|txid| bytes.extend_from_slice(txid.as_ref()));
-        bytes.extend((!self.submitter.is_wallet()).then_some(1));
+        bytes.extend((!self.submitter.is_named()).then_some(1));
         bytes.extend(self.submitter.account().into_iter().flat_map(u32::to_le_bytes));
         bytes
     }

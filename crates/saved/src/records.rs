@@ -165,13 +165,14 @@ impl Records {
         txid: Txid,
         is_wanted: impl Fn(&Entry) -> bool,
     ) -> impl Iterator<Item = Result<(RecordSlot, Arc<Record>), StorageError>> {
-        let found = self.catalog.find(Subject::Tx(txid)).filter(|(_, entry)| is_wanted(entry));
+        let found =
+            self.catalog.candidates(Subject::Tx(txid)).filter(|(_, entry)| is_wanted(entry));
         // A remainder has the timestamp of its record. It comes after that, unless it is the ladder that goes on.
         let rank = |entry: &Entry| {
             let goes_on =
                 entry.is_remainder && entry.kind == RecordKind::Ladder && !entry.is_conflicted();
             (
-                entry.submitter.is_wallet(),
+                entry.submitter.is_named(),
                 entry.timestamp,
                 goes_on,
                 !entry.is_remainder,
@@ -233,7 +234,7 @@ impl Records {
         // A climb cannot be taken back, so what cannot be read counts as a bump.
         let Ok(record) = self.get(slot) else { return true };
         let coins = record.submitted_txs().flat_map(Tx::outpoints);
-        let rivals = coins.flat_map(|coin| self.catalog.find(Subject::Coin(coin)));
+        let rivals = coins.flat_map(|coin| self.catalog.candidates(Subject::Coin(coin)));
         let own = &self.catalog[slot];
         let is_later = |entry: &Entry| own.serial.is_logged() || entry.timestamp > own.timestamp;
         let parked = rivals.filter(|(_, it)| it.is_in_doubt && is_later(it)).map(|(slot, _)| slot);

@@ -92,7 +92,7 @@ impl Reconciler {
     /// that member to it, and one that is out of the pool hears nothing from the pool if the member is beaten.
     fn wake_holders(&mut self, ending: &Record, picks: impl Fn(&Entry) -> bool) {
         let catalog = &self.records.catalog;
-        let holders = ending.names().flat_map(|txid| catalog.find(Subject::Tx(txid)));
+        let holders = ending.names().flat_map(|txid| catalog.candidates(Subject::Tx(txid)));
         let picked =
             Vec::from_iter(holders.filter(|(_, entry)| picks(entry)).map(|(slot, _)| slot));
         picked.into_iter().for_each(|slot| self.make_due(slot));

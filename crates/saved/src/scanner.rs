@@ -280,7 +280,7 @@ fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(Re
 
 /// Those of `txs` that spend a record's coin and are in no record, each with that coin.
 fn rivals_among<'a>(txs: &'a [Tx], catalog: &Catalog) -> impl Iterator<Item = (OutPoint, &'a Tx)> {
-    let is_known = |subject| catalog.find(subject).next().is_some();
+    let is_known = |subject| catalog.candidates(subject).next().is_some();
     let spends = txs.iter().flat_map(|tx| tx.outpoints().map(move |coin| (coin, tx)));
     spends.filter(move |(coin, tx)| {
         is_known(Subject::Coin(*coin)) && !is_known(Subject::Tx(tx.txid()))

@@ -31,7 +31,7 @@ pub(super) fn paying_siblings(
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
-    let holders = family.iter().flat_map(|tx| records.catalog.find(Subject::Tx(tx.txid())));
+    let holders = family.iter().flat_map(|tx| records.catalog.candidates(Subject::Tx(tx.txid())));
     let packages =
         holders.filter(|(_, entry)| entry.kind == RecordKind::Package && may_be_kept_out(entry));
     let packages = BTreeSet::from_iter(packages.map(|(slot, entry)| (entry.serial, slot)));

@@ -237,7 +237,7 @@ fn family_outside(
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
-    for (slot, entry) in reconciler.records.catalog.find(Subject::Tx(txid)) {
+    for (slot, entry) in reconciler.records.catalog.candidates(Subject::Tx(txid)) {
         if !entry.is_open() || pool.contains(&txid) {
             continue;
         }

@@ -186,7 +186,7 @@ impl Catalog {
     /// The record that a remainder [names](Record::whole). A member may have a logged and a parked copy.
     pub(super) fn wholes_of(&self, part: &Record) -> impl Iterator<Item = (RecordSlot, &Entry)> {
         let name = part.whole.and(part.names().next());
-        let holders = name.into_iter().flat_map(|txid| self.find(Subject::Tx(txid)));
+        let holders = name.into_iter().flat_map(|txid| self.candidates(Subject::Tx(txid)));
         holders.filter(|(_, entry)| Some(entry.id) == part.whole)
     }
 }

@@ -53,7 +53,7 @@ impl Trimmer {
             let catalog = &reconciler.records.catalog;
             let due = catalog.range(self.next_slot..self.next_slot + 1).find(|(_, entry)| {
                 !entry.is_wanted()
-                    && entry.submitter.is_wallet()
+                    && entry.submitter.is_named()
                     && catalog.is_committed(entry)
                     && entry.timestamp.0 <= old
             });

@@ -90,7 +90,7 @@ impl Saved {
         let is_a_wallets = || {
             let is_wallets = |entry: &Entry| {
                 entry.is_wanted()
-                    && entry.submitter.is_wallet()
+                    && entry.submitter.is_named()
                     && entry.submitter.is_shown_to(viewer)
             };
             self.reconciler.records.named(txid, is_wallets).next().is_some()

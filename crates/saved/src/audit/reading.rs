@@ -121,7 +121,7 @@ fn save_of(record: &Record) -> Save {
         record.submitted_txs().flat_map(Tx::outpoints).filter(|it| it.txid == *GENESIS_TXID);
     Save {
         account: Account(
-            record.submitter.account().map_or((!record.submitter.is_wallet()).into(), |id| id + 1),
+            record.submitter.account().map_or((!record.submitter.is_named()).into(), |id| id + 1),
         ),
         whole: Part::new(record.members.to_vec(), rungs),
         origin: Origin::Submission,

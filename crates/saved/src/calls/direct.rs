@@ -424,7 +424,7 @@ fn draft_import(
 /// A stranger could use up the room that a full disk has for those.
 fn is_ending(PendingRecord { body, relations, .. }: &PendingRecord) -> bool {
     let ends_any = !relations.ends.is_empty() || body.record.premise.is_some();
-    body.record.submitter.is_wallet() && ends_any
+    body.record.submitter.is_named() && ends_any
 }
 
 /// Each key is deleted twice, which tells a salvage that no later copy can have been lost.

@@ -235,7 +235,7 @@ pub(super) fn restamp_if_overtaken(record: &mut Record, records: &Records, clock
     let coins = record.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
     let subjects = record.names().map(Subject::Tx).chain(coins);
     let is_later = |(_, entry): (_, &Entry)| entry.timestamp >= record.timestamp;
-    if subjects.flat_map(|subject| records.catalog.find(subject)).any(is_later) {
+    if subjects.flat_map(|subject| records.catalog.candidates(subject)).any(is_later) {
         record.timestamp = records.store.stamps.take(clock);
     }
 }

@@ -143,7 +143,7 @@ impl Calls {
     }
 
     fn pairing(&mut self, submitter: Submitter) -> &mut Pairing {
-        &mut self.pairings[usize::from(submitter.is_wallet())]
+        &mut self.pairings[usize::from(submitter.is_named())]
     }
 
     pub(super) fn handle_request(

@@ -42,6 +42,6 @@ fn is_later_by_arming(
 
 /// Reads a record that shares a txid or a coin with `record`.
 pub(super) fn kin(entry: &Entry, record: &Record, records: &Records) -> Option<Arc<Record>> {
-    let mut kin = record.subjects().flat_map(|subject| records.catalog.find(subject));
+    let mut kin = record.subjects().flat_map(|subject| records.catalog.candidates(subject));
     records.get(kin.find(|(_, other)| other.serial == entry.serial)?.0).ok()
 }

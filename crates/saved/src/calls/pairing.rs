@@ -56,7 +56,7 @@ pub(crate) struct Paired {
 impl Pairing {
     pub fn new(submitter: Submitter, couriers_all: bool, seed: u64) -> Self {
         // Nobody can tell which of a stranger's transactions are rescues.
-        let couriers_all = couriers_all || !submitter.is_wallet();
+        let couriers_all = couriers_all || !submitter.is_named();
         Self { submitter, couriers_all, refused: Refused::new(seed), open: BTreeMap::new() }
     }
 

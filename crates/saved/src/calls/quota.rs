@@ -94,7 +94,7 @@ impl Quota {
         let Err(error) = self.check((entry, &draft), writing, records, cx) else {
             return Ok(draft);
         };
-        if entry.submitter.is_wallet() {
+        if entry.submitter.is_named() {
             return Err(error.into());
         }
         if self.warns_from <= cx.clock.now {
@@ -115,7 +115,7 @@ impl Quota {
         cx: &Context<'_>,
     ) -> Result<(), StorageError> {
         let bytes =
-            writing.bytes[usize::from(entry.submitter.is_wallet())] + u64::from(entry.disk_bytes);
+            writing.bytes[usize::from(entry.submitter.is_named())] + u64::from(entry.disk_bytes);
         let fits = |what, used_bytes, quota_bytes, share| {
             fits(what, used_bytes + bytes, quota_bytes, share)
         };
@@ -126,7 +126,7 @@ impl Quota {
         if repeated.is_some_and(|old| old.is_open()) {
             return Ok(());
         }
-        if !entry.submitter.is_wallet() {
+        if !entry.submitter.is_named() {
             let ended = draft.relations.ends.iter().filter_map(entry_of).filter(Entry::is_open);
             let growth =
                 ended.fold(entry.disk_bytes, |left, old| left.saturating_sub(old.disk_bytes));
@@ -278,7 +278,7 @@ impl Writing {
 
     fn count(&mut self, entries: &[Entry], sign: i64) {
         for entry in entries {
-            let bytes = &mut self.bytes[usize::from(entry.submitter.is_wallet())];
+            let bytes = &mut self.bytes[usize::from(entry.submitter.is_named())];
             *bytes = bytes.strict_add_signed(sign * i64::from(entry.disk_bytes));
             if entry.submitter.account().is_some() {
                 let own = self.by_account.entry(entry.submitter).or_default();

@@ -60,7 +60,9 @@ pub(super) fn spenders(
     coin: OutPoint,
     catalog: &Catalog,
 ) -> impl Iterator<Item = (RecordSlot, &Entry)> {
-    catalog.find(Subject::Coin(coin)).filter(|(_, entry)| entry.kind != RecordKind::Abandonment)
+    catalog
+        .candidates(Subject::Coin(coin))
+        .filter(|(_, entry)| entry.kind != RecordKind::Abandonment)
 }
 
 /// Among these are all that `record` would supersede.

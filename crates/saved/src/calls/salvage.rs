@@ -110,7 +110,7 @@ impl Spenders {
         record: &Record,
         records: &Records,
     ) -> Result<BTreeSet<RecordSlot>, StorageError> {
-        let filed = |coin| records.catalog.find(Subject::Coin(coin));
+        let filed = |coin| records.catalog.candidates(Subject::Coin(coin));
         let mut rivals = BTreeSet::new();
         for coin in telling_coins(record, |coin| filed(coin).take(CROWD).count()) {
             if !self.0.contains_key(&coin) {

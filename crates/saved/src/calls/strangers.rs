@@ -28,7 +28,7 @@ pub(super) fn is_needless(
     records: &Records,
 ) -> Result<bool, StorageError> {
     let enters_pool = verdict.kept_out.is_none() && verdict.accepted.has_added();
-    if record.submitter.is_wallet() || enters_pool {
+    if record.submitter.is_named() || enters_pool {
         return Ok(false);
     }
     let members = record.members.iter().zip(&verdict.accepted.members);
@@ -38,9 +38,9 @@ pub(super) fn is_needless(
         return Ok(true);
     }
     let (catalog, id) = (&records.catalog, record.id());
-    let holders = unsaved.iter().flat_map(|tx| catalog.find(Subject::Tx(tx.txid())));
+    let holders = unsaved.iter().flat_map(|tx| catalog.candidates(Subject::Tx(tx.txid())));
     let holders = holders.filter(|(_, entry)| {
-        !entry.submitter.is_wallet() && entry.is_open() && catalog.is_committed(entry)
+        !entry.submitter.is_named() && entry.is_open() && catalog.is_committed(entry)
     });
     let holders = BTreeSet::from_iter(holders.map(|(slot, _)| slot));
     // A repeat takes no more room, and is sent on again.

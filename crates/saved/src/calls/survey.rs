@@ -142,7 +142,7 @@ impl Survey {
         let mut rivals = live_rivals(record, catalog);
         rivals.retain(|slot| catalog.is_committed(&catalog[*slot]));
         // Those that are left out only stay saved.
-        if !record.submitter.is_wallet() {
+        if !record.submitter.is_named() {
             rivals = BTreeSet::from_iter(readable(rivals, catalog));
         }
         for slot in rivals {

@@ -21,7 +21,7 @@ pub(super) fn good_witness(
     // A stranger could have the main loop verify forgeries for nothing.
     let beats = |twin: &Tx| {
         tx.weight() < twin.weight()
-            && submitter.is_wallet()
+            && submitter.is_named()
             && cx.pool.has_valid_witness(tx, &[], cx.chain)
     };
     let twin = if is_confirmed {

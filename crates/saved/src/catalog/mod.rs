@@ -216,8 +216,14 @@ impl Catalog {
     }
 
     /// The records that are filed under `subject`, and now and then another.
-    pub(super) fn find(&self, subject: Subject) -> impl Iterator<Item = (RecordSlot, &Entry)> {
-        self.index.find(subject).map(RecordSlot).filter_map(|slot| Some((slot, self.get(slot)?)))
+    pub(super) fn candidates(
+        &self,
+        subject: Subject,
+    ) -> impl Iterator<Item = (RecordSlot, &Entry)> {
+        self.index
+            .candidates(subject)
+            .map(RecordSlot)
+            .filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
     /// The records that spend any of these coins of a transaction, and do not have that transaction.
@@ -226,13 +232,14 @@ impl Catalog {
         txid: Txid,
         coins: impl Iterator<Item = OutPoint>,
     ) -> BTreeSet<RecordSlot> {
-        let holders = LazyCell::new(|| BTreeSet::from_iter(self.index.find(Subject::Tx(txid))));
-        let spenders = coins.flat_map(|coin| self.find(Subject::Coin(coin)));
+        let holders =
+            LazyCell::new(|| BTreeSet::from_iter(self.index.candidates(Subject::Tx(txid))));
+        let spenders = coins.flat_map(|coin| self.candidates(Subject::Coin(coin)));
         let spenders = spenders.filter(|(_, entry)| entry.kind != RecordKind::Abandonment);
         spenders.map(|(slot, _)| slot).filter(|slot| !holders.contains(&slot.0)).collect()
     }
 
-    /// Shows `visit` what [`find`](Self::find) gives for each of many `subjects`, at less cost.
+    /// Shows `visit` what [`candidates`](Self::candidates) gives for each of many `subjects`, at less cost.
     pub(super) fn find_all(
         &self,
         subjects: impl Iterator<Item = Subject>,
@@ -283,7 +290,7 @@ impl Catalog {
     /// same records pick the same.
     pub(super) fn surplus_beside(&self, slot: RecordSlot, record: &Record) -> Vec<RecordSlot> {
         let coin = outside_coins(record).next().filter(|_| self[slot].is_superseded);
-        let filed = coin.into_iter().flat_map(|coin| self.find(Subject::Coin(coin)));
+        let filed = coin.into_iter().flat_map(|coin| self.candidates(Subject::Coin(coin)));
         let like = filed.filter(|(_, entry)| entry.is_like(&self[slot]));
         let like: BTreeSet<_> =
             like.map(|(slot, entry)| (entry.timestamp, entry.id, slot)).collect();
@@ -438,7 +445,7 @@ impl Catalog {
         *count = count.strict_add_signed(sign);
         let bytes = sign * i64::from(entry.disk_bytes);
         stats.bytes = stats.bytes.strict_add_signed(bytes);
-        if !entry.submitter.is_wallet() {
+        if !entry.submitter.is_named() {
             if entry.is_open() && entry.state != State::Unjudged {
                 stats.stranger_bytes = stats.stranger_bytes.strict_add_signed(bytes);
                 self.strangers.add(entry.priority, bytes);

@@ -302,7 +302,7 @@ fn write_extensions(record: &Record, bytes: &mut Vec<u8>) {
     let Record { seen, after, lost_after, beaten, whole, .. } = record;
     extend(tag::SEEN, seen.is_some(), &|value| seen.iter().for_each(|seen| seen.write(value)));
     extend(tag::AFTER, after.is_some(), &|value| _ = value.varint(after.unwrap_or_default()));
-    extend(tag::STRANGER, !record.submitter.is_wallet(), &|_| {});
+    extend(tag::STRANGER, !record.submitter.is_named(), &|_| {});
     extend(tag::REMAINDER, record.is_remainder, &|_| {});
     extend(tag::BEATEN, !beaten.is_empty(), &|value| _ = value.list(beaten, Writer::txid));
     extend(tag::LOST_AFTER, *lost_after > 0, &|value| _ = value.varint(*lost_after));

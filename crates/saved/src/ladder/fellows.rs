@@ -46,7 +46,7 @@ impl Fellows<'_> {
     pub fn ahead_of(self, ladder: &Record, refusal: &Refusal, cx: &Context<'_>) -> Option<Ahead> {
         let is_outbid =
             matches!(refusal.reason, Reason::InsufficientFee | Reason::ReplacementFailed);
-        if !is_outbid || !ladder.submitter.is_wallet() {
+        if !is_outbid || !ladder.submitter.is_named() {
             return None;
         }
         let others = refusal.conflicts.iter().filter(|txid| ladder.find(txid).is_none());
@@ -134,7 +134,7 @@ impl Fellows<'_> {
         let is_ladder = |entry: &Entry| entry.is_wanted() && entry.kind == RecordKind::Ladder;
         let saved = self.records.named(txid, is_ladder).flatten().map(|(_, ladder)| ladder);
         let all = saved.chain(self.proposed.iter().cloned());
-        all.filter(|ladder| ladder.submitter.is_wallet()).find_map(pick)
+        all.filter(|ladder| ladder.submitter.is_named()).find_map(pick)
     }
 }
 

@@ -246,7 +246,8 @@ impl Contender<'_> {
     /// Whether its call may succeed while the pool refuses these for their fees. A bump of a saved record must pay.
     pub fn may_leave_out(&self, txs: &[Tx]) -> bool {
         let catalog = &self.fellows.records.catalog;
-        let is_saved = |coin| catalog.find(Subject::Coin(coin)).any(|(_, entry)| entry.is_open());
+        let is_saved =
+            |coin| catalog.candidates(Subject::Coin(coin)).any(|(_, entry)| entry.is_open());
         let is_bump = self.is_first_call && txs.iter().flat_map(Tx::outpoints).any(is_saved);
         !txs.is_empty() && !is_bump
     }
@@ -256,7 +257,7 @@ impl Contender<'_> {
         let records = self.fellows.records;
         let lower = self.record.rungs()[..rung].iter().map(|rung| rung.child.txid());
         lower.filter(|txid| !cx.pool.contains(txid)).find(|txid| {
-            records.catalog.find(Subject::Tx(*txid)).any(|(slot, _)| {
+            records.catalog.candidates(Subject::Tx(*txid)).any(|(slot, _)| {
                 let mut ancestors =
                     records.cache.get(slot).into_iter().flat_map(|it| &it.record.ancestors);
                 records.cache.majority(slot) == Majority::Holds

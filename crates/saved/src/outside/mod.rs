@@ -46,7 +46,7 @@ impl Reconciler {
 
     /// A transaction of some record that can be read.
     fn saved_tx(&self, txid: Txid) -> Option<Tx> {
-        let mut holders = self.records.catalog.find(Subject::Tx(txid));
+        let mut holders = self.records.catalog.candidates(Subject::Tx(txid));
         holders.find_map(|(slot, _)| self.records.get(slot).ok()?.find(&txid).cloned())
     }
 
@@ -63,7 +63,7 @@ impl Saved {
     /// Most builders have changed their answer about a parcel, which has the transaction `txid`.
     pub fn handle_majority(&mut self, (parcel, txid, majority): (ParcelId, Txid, Majority)) {
         let records = &mut self.reconciler.records;
-        let owner = records.catalog.find(Subject::Tx(txid)).find_map(|(slot, _)| {
+        let owner = records.catalog.candidates(Subject::Tx(txid)).find_map(|(slot, _)| {
             Some((slot, records.cache.note_majority(slot, parcel, majority)?))
         });
         if let Some((slot, record)) = owner {
@@ -125,7 +125,7 @@ impl Saved {
     ) -> impl FnMut(Txid) -> Result<Option<Tx>, StorageError> {
         let mut judged = BTreeMap::<Txid, Option<Tx>>::new();
         move |txid| {
-            if self.reconciler.records.catalog.find(Subject::Tx(txid)).next().is_none() {
+            if self.reconciler.records.catalog.candidates(Subject::Tx(txid)).next().is_none() {
                 return Ok(None);
             }
             Ok(match judged.entry(txid) {

@@ -93,7 +93,7 @@ impl<'a> Contest<'a> {
     /// The builders answer for whole records, so any that they may hold speaks for its transactions.
     fn loses_at_the_builders(&self, tx: &Tx) -> bool {
         let records = &self.reconciler.records;
-        let holders = records.catalog.find(Subject::Tx(tx.txid()));
+        let holders = records.catalog.candidates(Subject::Tx(tx.txid()));
         let mut open = holders.filter(|(_, entry)| entry.is_open());
         open.all(|(slot, _)| records.cache.majority(slot) == Majority::HoldsRival)
     }
@@ -115,7 +115,7 @@ impl<'a> Contest<'a> {
         }
         let catalog = &self.reconciler.records.catalog;
         let holders =
-            BTreeSet::from_iter(catalog.find(Subject::Tx(tx.txid())).map(|(slot, _)| slot));
+            BTreeSet::from_iter(catalog.candidates(Subject::Tx(tx.txid())).map(|(slot, _)| slot));
         for coin in tx.outpoints() {
             let spenders = best_spenders(self.reconciler, coin);
             for slot in &spenders {
@@ -187,7 +187,7 @@ pub(super) fn best_spenders(reconciler: &Reconciler, coin: OutPoint) -> Vec<Reco
 }
 
 fn best_of(reconciler: &Reconciler, subject: Subject) -> Vec<RecordSlot> {
-    let open = reconciler.records.catalog.find(subject).filter(|(_, entry)| entry.is_open());
+    let open = reconciler.records.catalog.candidates(subject).filter(|(_, entry)| entry.is_open());
     let ranked = BTreeSet::from_iter(open.map(|(slot, _)| (rank_of(reconciler, slot), slot)));
     ranked.into_iter().take(MAX_RIVALS + 1).map(|(_, slot)| slot).collect()
 }
@@ -225,7 +225,7 @@ pub(super) fn contestants(
         let shared = parents(&tx).filter(|txid| tx.version() == 3 && seen_parents.insert(*txid));
         for subject in coins.map(Subject::Coin).chain(shared.map(Subject::Tx)) {
             let outside = catalog
-                .find(subject)
+                .candidates(subject)
                 .filter(|(_, entry)| entry.is_open() && may_be_outside(entry.state));
             for slot in readable(outside.map(|(slot, _)| slot).collect(), catalog) {
                 if read.insert(slot)

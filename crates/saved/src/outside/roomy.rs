@@ -62,7 +62,11 @@ impl Trial<'_> {
     ) -> Result<Option<u64>, StorageError> {
         let is_saved_outside = |txid| {
             !cx.pool.contains(&txid)
-                && self.records.catalog.find(Subject::Tx(txid)).any(|(_, entry)| may_be_held(entry))
+                && self
+                    .records
+                    .catalog
+                    .candidates(Subject::Tx(txid))
+                    .any(|(_, entry)| may_be_held(entry))
         };
         if !childless(self.txs).into_iter().all(is_saved_outside) {
             return Ok(Some(shortfall_sat));
@@ -156,7 +160,7 @@ impl Trial<'_> {
         let (records, mut families) = (self.records, Vec::new());
         let is_doubted = match records.cache.majority(slot) {
             Majority::Refuses | Majority::HoldsRival => return Ok(families),
-            Majority::Unknown | Majority::Disputes => !records.catalog[slot].submitter.is_wallet(),
+            Majority::Unknown | Majority::Disputes => !records.catalog[slot].submitter.is_named(),
             Majority::Holds => false,
         };
         let record = records.get(slot)?;
@@ -197,7 +201,7 @@ pub(crate) fn unanswered_rival(
     Records { catalog, cache, .. }: &Records,
     cx: &Context<'_>,
 ) -> Option<(RecordSlot, Moment)> {
-    let is_doubted = |entry: &Entry| !entry.submitter.is_wallet() && may_be_held(entry);
+    let is_doubted = |entry: &Entry| !entry.submitter.is_named() && may_be_held(entry);
     let new = txs.iter().filter(|tx| !cx.pool.contains(&tx.txid()));
     let found =
         new.flat_map(|tx| rivals(tx, catalog, cx)).filter(|slot| is_doubted(&catalog[*slot]));
@@ -213,7 +217,7 @@ fn may_be_held(entry: &Entry) -> bool {
 fn rivals(tx: &Tx, catalog: &Catalog, cx: &Context<'_>) -> BTreeSet<RecordSlot> {
     let mut found = catalog.double_spenders(tx.txid(), tx.outpoints());
     for coin in tx.outpoints().filter(|coin| tx.version() == 3 && cx.chain.coin(coin).is_none()) {
-        found.extend(catalog.find(Subject::Tx(coin.txid)).map(|(slot, _)| slot));
+        found.extend(catalog.candidates(Subject::Tx(coin.txid)).map(|(slot, _)| slot));
     }
     found
 }
@@ -222,7 +226,7 @@ fn rivals(tx: &Tx, catalog: &Catalog, cx: &Context<'_>) -> BTreeSet<RecordSlot> 
 fn neighbours(txs: &[Tx], catalog: &Catalog, cx: &Context<'_>) -> Vec<RecordSlot> {
     let mut found = BTreeSet::new();
     for tx in txs {
-        let holders = catalog.find(Subject::Tx(tx.txid())).map(|(slot, _)| (true, slot));
+        let holders = catalog.candidates(Subject::Tx(tx.txid())).map(|(slot, _)| (true, slot));
         let all = rivals(tx, catalog, cx).into_iter().map(|slot| (false, slot)).chain(holders);
         let mut outside = all.filter(|(_, slot)| may_be_held(&catalog[*slot])).peekable();
         // Any number of records may have a confirmed member.

@@ -111,7 +111,7 @@ impl Reconciler {
         let is_parent = |tx: &&Tx| {
             let coins = (0..tx.output_count() as u32).map(|vout| OutPoint::new(tx.txid(), vout));
             let mut spenders =
-                coins.flat_map(|coin| self.records.catalog.find(Subject::Coin(coin)));
+                coins.flat_map(|coin| self.records.catalog.candidates(Subject::Coin(coin)));
             spenders.any(|(_, entry)| entry.was_armed && entry.kind == RecordKind::Ladder)
         };
         txs.iter().filter(|_| self.ladders.count() > 0).filter(is_parent).cloned()

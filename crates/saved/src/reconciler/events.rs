@@ -180,7 +180,7 @@ impl Reconciler {
             && !entry.serial.is_logged()
             && self.records.catalog.is_of_member()
             && goes_on();
-        if entry.is_wanted() && entry.submitter.is_wallet() && !is_unsure && !is_untrue {
+        if entry.is_wanted() && entry.submitter.is_named() && !is_unsure && !is_untrue {
             let txids = record.txids(self.ladders.shown(slot)).collect();
             let children = record.rungs().iter().map(|rung| rung.child.txid());
             let children = (children.len() > 0).then(|| children.collect());

@@ -56,7 +56,7 @@ impl Reconciler {
     ) {
         let record = &shown.record;
         let is_plain_payment = !record.kind().is_by_courier() && record.memo.is_none();
-        if is_plain_payment || !record.submitter.is_wallet() {
+        if is_plain_payment || !record.submitter.is_named() {
             return;
         }
         let own_hazard = match refusal {

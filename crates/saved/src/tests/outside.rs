@@ -123,7 +123,8 @@ fn a_beaten_transaction_is_not_taken_for_its_parent_after_a_start() {
     let third = spend(&[Utxo::of(&second, 0)], 2_000).build();
     [&first, &second, &third, &bump].into_iter().for_each(|tx| _ = rig.submit(&[tx]).unwrap());
     let catalog = &mut rig.saved.reconciler.records.catalog;
-    let (slot, _) = catalog.find(ferro_pool::blockers::Subject::Tx(third.txid())).next().unwrap();
+    let (slot, _) =
+        catalog.candidates(ferro_pool::blockers::Subject::Tx(third.txid())).next().unwrap();
     catalog.update(slot, |entry| entry.state = crate::catalog::State::Unjudged);
     for tx in [second, third] {
         assert_eq!(rig.saved.kept_out(tx.txid(), &rig.pool, &rig.chain).unwrap(), []);

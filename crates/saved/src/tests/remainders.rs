@@ -179,7 +179,7 @@ fn a_stranger_changes_no_record_of_a_wallet() {
             .reconciler
             .records
             .catalog
-            .find(ferro_pool::blockers::Subject::Tx(rival.txid()))
+            .candidates(ferro_pool::blockers::Subject::Tx(rival.txid()))
             .any(|(_, entry)| entry.is_open() && entry.kind.is_by_courier()),
         "it goes by courier"
     );

@@ -14,7 +14,7 @@ use super::codec::{Codec, codec_of_fields};
 use super::request::WatchChange;
 use super::row::{Finding, Item, Key, Own, Row, Stamped};
 use super::scan::Scan;
-use super::slots::Slot;
+use super::slots::RowSlot;
 use super::table::{Table, read};
 use crate::StorageError;
 use crate::context::Context;
@@ -29,7 +29,7 @@ const PATIENCE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Adoption {
     /// The last row of the last note.
-    awaited: Option<Slot>,
+    awaited: Option<RowSlot>,
     retry_at: Moment,
     /// Present until the log notes the end of the hand-over in a row with a higher serial than this.
     unnoted: Option<u64>,
@@ -54,7 +54,7 @@ impl Note {
 pub(super) fn disown(shared_index: u64, table: &mut Table, store: &mut Store) {
     let logged_from = table.own.end;
     let last = table.slots.members_from(logged_from).last();
-    let end = last.map_or(logged_from, |last| Slot(last.0 + 1));
+    let end = last.map_or(logged_from, |last| RowSlot(last.0 + 1));
     table.set_own(Own { end, logged_from, shared_index });
     store.put_later(Key::Own.number(), table.own.encode());
 }
@@ -62,7 +62,7 @@ pub(super) fn disown(shared_index: u64, table: &mut Table, store: &mut Store) {
 impl Adoption {
     /// That of a member which has just started.
     pub fn of(table: &Table) -> Self {
-        Self { unnoted: (table.own.end > Slot(0)).then_some(0), ..Self::default() }
+        Self { unnoted: (table.own.end > RowSlot(0)).then_some(0), ..Self::default() }
     }
 
     pub fn poll_timeout(&self, table: &Table) -> Moment {
@@ -110,7 +110,7 @@ impl Adoption {
         if let Ok(noted) = noted_end(table, &records.store) {
             self.unnoted = Some(noted.map_or(0, |row| row.serial));
         }
-        let own = table.slots.members_from(Slot(0)).take_while(|slot| table.is_own(*slot));
+        let own = table.slots.members_from(RowSlot(0)).take_while(|slot| table.is_own(*slot));
         let (mut items, mut bytes, mut are_tombstones) = (Vec::new(), 0, None);
         for slot in Vec::from_iter(own.take(ROWS_PER_NOTE)) {
             let Ok(Some(row)) = read::<Row>(Key::Row(slot), &records.store) else { continue };
@@ -139,7 +139,7 @@ impl Adoption {
 
 /// Whether a row has been removed. An own one is also needless if the log has it, has had it, or has its abandonment.
 pub(super) fn is_needless(
-    (slot, row): (Slot, &Row),
+    (slot, row): (RowSlot, &Row),
     table: &Table,
     records: &Records,
 ) -> Result<bool, StorageError> {
@@ -150,7 +150,7 @@ pub(super) fn is_needless(
     }
     let known = if slot >= logged_from { shared_index } else { 0 };
     let is_handed_over = |end: Row| known == 0 && row.serial < end.serial && row.stamp < end.stamp;
-    let is_logged = |(slot, copy): &(Slot, Row)| {
+    let is_logged = |(slot, copy): &(RowSlot, Row)| {
         // A slot's mark goes by its sequence alone.
         let is_mark = row.item.is_tombstone() && row.item.claim().is_some();
         !table.is_own(*slot)

@@ -5,7 +5,7 @@ use ferro_pool::blockers::Subject;
 
 use super::armed::Armed;
 use super::row::{Key, Row};
-use super::slots::Slot;
+use super::slots::RowSlot;
 use super::table::{Table, read};
 use crate::disk::Store;
 use crate::{StorageError, Submitter, Timestamp};
@@ -49,11 +49,12 @@ impl ArmedPage {
         table: &Table,
         store: &Store,
     ) -> Result<Self, StorageError> {
-        let (ArmedQuery { funding, txid, limit, .. }, start) = (query, Slot(query.start));
-        let (slots, count): (Box<dyn Iterator<Item = Slot>>, _) = match (funding, txid) {
+        let (ArmedQuery { funding, txid, limit, .. }, start) = (query, RowSlot(query.start));
+        let (slots, count): (Box<dyn Iterator<Item = RowSlot>>, _) = match (funding, txid) {
             (Some(funding), _) => (Box::new(table.channel(funding, start)), 0),
             (_, Some(txid)) => {
-                let mut slots = Vec::from_iter(table.index.find(Subject::Tx(txid)).map(Slot));
+                let mut slots =
+                    Vec::from_iter(table.index.candidates(Subject::Tx(txid)).map(RowSlot));
                 slots.retain(|slot| *slot >= start && table.armed.contains(*slot));
                 slots.sort_unstable();
                 let count = slots.len();
@@ -72,7 +73,7 @@ impl ArmedPage {
 
     /// Reads the first so many of `slots`. It counts no total.
     pub(super) fn of(
-        (mut slots, limit): (impl Iterator<Item = Slot>, usize),
+        (mut slots, limit): (impl Iterator<Item = RowSlot>, usize),
         is_wanted: impl Fn(&Armed) -> bool,
         table: &Table,
         store: &Store,

@@ -9,7 +9,7 @@ use super::Watcher;
 use super::deadline::count_start;
 use super::parents::Parents;
 use super::row::{Key, Row};
-use super::slots::Slot;
+use super::slots::RowSlot;
 use super::table::read;
 use crate::context::Context;
 use crate::reconciler::Reconciler;
@@ -35,14 +35,15 @@ impl Watcher {
             Request::Ladder(ladder) => [&ladder.parents, ladder.children.get(..1)?],
             Request::Abandon(_) | Request::Import(_) => return None,
         };
-        let (txs, under) = (txs.into_iter().flatten(), |txid| table.index.find(Subject::Tx(txid)));
+        let (txs, under) =
+            (txs.into_iter().flatten(), |txid| table.index.candidates(Subject::Tx(txid)));
         let coins = txs.clone().flat_map(Tx::outpoints);
-        let slots = (txs.flat_map(|tx| under(tx.txid())).map(Slot))
+        let slots = (txs.flat_map(|tx| under(tx.txid())).map(RowSlot))
             .chain(coins.clone().flat_map(|coin| table.listeners_of(Subject::Coin(coin))))
-            .chain(coins.flat_map(|coin| under(coin.txid)).map(Slot));
+            .chain(coins.flat_map(|coin| under(coin.txid)).map(RowSlot));
         let mut seen = BTreeSet::new();
         let is_own =
-            |slot: &Slot| table.armed.contains(*slot) && table.census.owner(*slot) == owner;
+            |slot: &RowSlot| table.armed.contains(*slot) && table.census.owner(*slot) == owner;
         let slots = slots.filter(is_own).filter(|slot| seen.insert(*slot)).take(MAX_READS);
         let bumped = Vec::from_iter(slots.filter_map(|slot| {
             let row = read::<Row>(Key::Row(slot), &reconciler.records.store).ok()??;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ferro_wire::courier::Priority;
 
 use super::row::Item;
-use super::slots::Slot;
+use super::slots::RowSlot;
 use crate::catalog::PricedBytes;
 use crate::{Submitter, Usage};
 
@@ -32,7 +32,7 @@ struct Bids {
 
 impl Census {
     /// A slot has got this item, or has lost it.
-    pub(super) fn count(&mut self, Slot(slot): Slot, item: &Item, is_added: bool) {
+    pub(super) fn count(&mut self, RowSlot(slot): RowSlot, item: &Item, is_added: bool) {
         let (owner, sign) = (item.owner(), if is_added { 1 } else { -1 });
         let bid = item.armed().and_then(|armed| armed.best).map_or(NO_BID, Priority::from);
         if (owner, bid) != PLAIN {
@@ -53,7 +53,7 @@ impl Census {
         }
     }
 
-    pub(super) fn owner(&self, Slot(slot): Slot) -> Submitter {
+    pub(super) fn owner(&self, RowSlot(slot): RowSlot) -> Submitter {
         let page = self.pages.get(&(slot / PAGE_SLOTS));
         page.map_or(PLAIN, |page| page[(slot % PAGE_SLOTS) as usize]).0
     }
@@ -77,14 +77,14 @@ impl Census {
     pub(super) fn under(
         &self,
         (price, owner): (Priority, Option<Submitter>),
-        start: Slot,
-    ) -> impl Iterator<Item = Slot> {
+        start: RowSlot,
+    ) -> impl Iterator<Item = RowSlot> {
         let pages = self.pages.range(start.0 / PAGE_SLOTS..);
         let pages = pages.take(if self.count_under(price, owner) > 0 { usize::MAX } else { 0 });
         let slots = pages.flat_map(move |(page, rows)| {
             let rows = (0..PAGE_SLOTS).zip(rows);
             let under = rows.filter(move |(_, (own, bid))| *bid < price && own.is_shown_to(owner));
-            under.map(move |(at, _)| Slot(page * PAGE_SLOTS + at))
+            under.map(move |(at, _)| RowSlot(page * PAGE_SLOTS + at))
         });
         slots.filter(move |slot| *slot >= start)
     }

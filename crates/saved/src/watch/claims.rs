@@ -90,7 +90,7 @@ impl<'a> Vetting<'a> {
             |other: &Claim| other.key(armed.owner) == key && other.sequence < claim.sequence;
         let catalog = &self.records.catalog;
         let is_offered = |txid: &Txid| {
-            let mut holders = catalog.find(Subject::Tx(*txid));
+            let mut holders = catalog.candidates(Subject::Tx(*txid));
             holders.any(|(_, it)| it.is_wanted() && it.submitter == armed.owner)
         };
         for old in rows.iter().filter_map(|(_, row)| row.item.armed()) {
@@ -107,7 +107,7 @@ impl<'a> Vetting<'a> {
             }
         }
         // A later bump has no slot, and goes on offering the state of the record that it has ended.
-        for (slot, _) in catalog.find(Subject::Tx(key)) {
+        for (slot, _) in catalog.candidates(Subject::Tx(key)) {
             let fired = self.records.get(slot)?;
             if fired.memo.as_ref().and_then(|memo| memo.claim.as_ref()).is_some_and(is_lower)
                 && let Some(txid) = fired.txids(0).filter(is_offered).last()

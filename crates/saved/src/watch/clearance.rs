@@ -12,7 +12,7 @@ use ferro_wire::Moment;
 use super::claims::Release;
 use super::request::{Source, Step, WatchChange};
 use super::row::Stamped;
-use super::slots::Slot;
+use super::slots::RowSlot;
 use super::table::Table;
 use crate::context::Context;
 use crate::reconciler::Reconciler;
@@ -23,13 +23,13 @@ const PERIOD: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Clearance {
     /// The rows that are due, each with its serial and the round that must be confirmed for it.
-    held: BTreeMap<Slot, (u64, u64)>,
+    held: BTreeMap<RowSlot, (u64, u64)>,
     /// How many rounds have begun, and the last that was confirmed.
     rounds: (u64, u64),
     /// The token and the round of each question that is open. A leader has only a few.
     asked: BTreeMap<u64, u64>,
     /// What the log lacks for the held rows.
-    unlogged: BTreeMap<Slot, Release>,
+    unlogged: BTreeMap<RowSlot, Release>,
     next_at: Moment,
 }
 
@@ -37,7 +37,7 @@ impl Clearance {
     /// Whether a row that is due may fire now. If not, it is woken again. Its release is given if no log has that.
     pub fn clears(
         &mut self,
-        (slot, serial): (Slot, u64),
+        (slot, serial): (RowSlot, u64),
         unlogged: Option<Release>,
         is_sure: bool,
         cx: &Context<'_>,
@@ -92,7 +92,7 @@ impl Clearance {
     }
 
     /// The row is no longer due, after a reorganization.
-    pub fn forget(&mut self, slot: Slot) {
+    pub fn forget(&mut self, slot: RowSlot) {
         self.held.remove(&slot);
         self.unlogged.remove(&slot);
     }

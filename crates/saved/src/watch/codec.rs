@@ -3,7 +3,7 @@
 use ferro_chain::{BlockHash, OutPoint, Txid};
 use ferro_wire::{Reader, WireError, Writer};
 
-use super::slots::Slot;
+use super::slots::RowSlot;
 use crate::Ending;
 
 /// The first byte of each value, entry of the log and piece of a refill. No package's has it.
@@ -67,7 +67,7 @@ macro_rules! codec_of_wire {
 
 codec_of_wire!(u32, |bytes, number| bytes.u32(*number), |reader| reader.u32());
 codec_of_wire!(u64, |bytes, number| bytes.u64(*number), |reader| reader.u64());
-codec_of_wire!(Slot, |bytes, slot| bytes.u32(slot.0), |reader| reader.u32().map(Slot));
+codec_of_wire!(RowSlot, |bytes, slot| bytes.u32(slot.0), |reader| reader.u32().map(RowSlot));
 codec_of_wire!(bool, |bytes, flag| bytes.flag(*flag), |reader| reader.flag());
 codec_of_wire!(Box<[u8]>, |bytes, own| bytes.varint(own.len() as u64).bytes(own), |reader| {
     reader.varint().and_then(|len| reader.bytes(len as usize)).map(Box::from)

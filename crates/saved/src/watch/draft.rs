@@ -11,7 +11,7 @@ use super::claims::Vetting;
 use super::entry::{Entry, Removals};
 use super::request::{MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
 use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Stamped};
-use super::slots::{Slot, SlotSet};
+use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, read};
 use crate::context::Context;
 use crate::records::Records;
@@ -42,11 +42,11 @@ pub(super) struct PendingEntry<'a> {
     chain: &'a dyn ChainView,
     clock: Clock,
     allowance: DiskAllowance,
-    gaps: Box<dyn Iterator<Item = Slot> + 'a>,
+    gaps: Box<dyn Iterator<Item = RowSlot> + 'a>,
     /// Where its calls come from, and whether they remove.
     class: Option<(Source, bool)>,
     added: BTreeSet<RowId>,
-    ended: BTreeSet<Slot>,
+    ended: BTreeSet<RowSlot>,
     vetting: Vetting<'a>,
     watched: usize,
     armed_bytes: u64,
@@ -195,8 +195,8 @@ impl<'a> PendingEntry<'a> {
     /// It goes by the index alone, so about one new row in a thousand passes for a repeat.
     fn exceeded_by(&self, change: &WatchChange, quota: Quota) -> Option<WatchLimit> {
         let (owner, allowance) = (change.next_item()?.owner(), change.caller.1);
-        let sharing = |subject, among: &SlotSet| {
-            let slots = self.table.index.find(subject).map(Slot);
+        let sharing = |subject, among: &RowSlotSet| {
+            let slots = self.table.index.candidates(subject).map(RowSlot);
             slots.filter(|it| among.contains(*it) && self.table.census.owner(*it) == owner).count()
         };
         let own = allowance.map(|allowance| (allowance, self.usage_of(owner)));
@@ -337,7 +337,7 @@ impl<'a> PendingEntry<'a> {
     }
 
     /// The log's rows for the slot of `item`.
-    fn logged_claims(&self, item: &Item) -> Result<Vec<(Slot, Row)>, StorageError> {
+    fn logged_claims(&self, item: &Item) -> Result<Vec<(RowSlot, Row)>, StorageError> {
         let Some((key, _)) = item.claim() else { return Ok(Vec::new()) };
         let mut rows = self.table.claims(key, &self.records.store)?;
         rows.retain(|(slot, _)| !self.table.is_own(*slot));
@@ -384,7 +384,7 @@ impl<'a> PendingEntry<'a> {
         let arming = item.armed().filter(|_| !catalog.is_empty()).and_then(|it| it.open().ok());
         let txids = arming.iter().flat_map(Arming::all_txs).map(|tx| Subject::Tx(tx.txid()));
         let coins = arming.iter().flat_map(Arming::coins).map(Subject::Coin);
-        let kin = txids.chain(coins).flat_map(|it| catalog.find(it)).map(|(_, entry)| entry);
+        let kin = txids.chain(coins).flat_map(|it| catalog.candidates(it)).map(|(_, entry)| entry);
         kin.filter(|it| {
             !catalog.is_made_here(it) || it.timestamp <= store.stamps.highest_imported()
         })
@@ -397,8 +397,8 @@ impl<'a> PendingEntry<'a> {
         &mut self,
         item: Item,
         (stamp, is_copy): (Timestamp, bool),
-        copy: Option<(Slot, Row)>,
-    ) -> (Slot, u64) {
+        copy: Option<(RowSlot, Row)>,
+    ) -> (RowSlot, u64) {
         let (slot, old) = copy.unzip();
         let slot = slot.or_else(|| self.gaps.next()).expect("the gaps have no end");
         let bytes = self.take_room(&item);
@@ -442,7 +442,7 @@ impl<'a> PendingEntry<'a> {
                     .channel(funding, change.progress)
                     .find(|it| self.table.census.owner(*it) == owner);
                 let row = slot.map(|slot| self.row_in(slot)).transpose()?.flatten();
-                (Vec::from_iter(slot.zip(row)), slot.map(|slot| Slot(slot.0 + 1)))
+                (Vec::from_iter(slot.zip(row)), slot.map(|slot| RowSlot(slot.0 + 1)))
             }
             _ => (self.table.find(removal.subject(), |_| true, &self.records.store)?, None),
         };
@@ -475,19 +475,19 @@ impl<'a> PendingEntry<'a> {
         Ok(true)
     }
 
-    fn end(&mut self, slot: Slot, serial: u64, ending: Option<Ending>) {
+    fn end(&mut self, slot: RowSlot, serial: u64, ending: Option<Ending>) {
         self.ended.insert(slot);
         self.entry.rows.push((slot, None));
         self.entry.endings.extend(ending.map(|ending| (serial, ending)));
     }
 
     /// A member's own rows are not the log's to change.
-    fn row_in(&self, slot: Slot) -> Result<Option<Row>, StorageError> {
+    fn row_in(&self, slot: RowSlot) -> Result<Option<Row>, StorageError> {
         let is_logged = self.table.slots.contains(slot) && !self.table.is_own(slot);
         if is_logged { read(Key::Row(slot), &self.records.store) } else { Ok(None) }
     }
 
-    fn copy_of(&self, item: &Item) -> Result<Option<(Slot, Row)>, StorageError> {
+    fn copy_of(&self, item: &Item) -> Result<Option<(RowSlot, Row)>, StorageError> {
         let mut copies = self.table.copies_of(item, &self.records.store)?.into_iter();
         Ok(copies.find(|(slot, _)| !self.table.is_own(*slot)))
     }

@@ -11,7 +11,7 @@ use super::codec::{Codec, codec_of_fields};
 use super::ended::EndedRow;
 use super::row::{Finding, Head, Key, Row, RowId};
 use super::scan::Scan;
-use super::slots::Slot;
+use super::slots::RowSlot;
 use super::table::{Table, missing, read};
 use crate::disk::Store;
 use crate::{Ending, StorageError};
@@ -25,23 +25,23 @@ pub(super) struct Entry {
     pub head: Head,
     /// See [`Row::judged_at`].
     pub judged_at: u64,
-    pub rows: Vec<(Slot, Option<Row>)>,
-    pub findings: Vec<(Slot, Finding)>,
+    pub rows: Vec<(RowSlot, Option<Row>)>,
+    pub findings: Vec<(RowSlot, Finding)>,
     /// The serials of the armed rows that end with no successor, and how.
     pub endings: Vec<(u64, Ending)>,
     /// A piece empties the slots from the first of these up to the second, unless it has rows for them.
-    pub span: (Slot, Slot),
+    pub span: (RowSlot, RowSlot),
 }
 
 codec_of_fields!(Entry: head, judged_at, rows, findings, endings, span);
 
 /// All that must be read to apply an entry. That comes first, so a failed read changes nothing.
 pub(super) struct Replaced {
-    rows: BTreeMap<Slot, Row>,
+    rows: BTreeMap<RowSlot, Row>,
     /// A member's own rows, of which the entry has the same or later copies.
-    own_rows: BTreeMap<Slot, Row>,
+    own_rows: BTreeMap<RowSlot, Row>,
     /// The serials that the slots of its findings will have.
-    serials: BTreeMap<Slot, u64>,
+    serials: BTreeMap<RowSlot, u64>,
 }
 
 /// The ids of the rows that were lately removed, so that a late copy of the call which added one does nothing.
@@ -55,10 +55,10 @@ pub(super) struct Removals {
 }
 
 impl Entry {
-    /// The piece that begins at `start`. The last one ends at [`Slot::END`].
-    pub fn piece(start: Slot, table: &Table, store: &Store) -> Result<Self, StorageError> {
+    /// The piece that begins at `start`. The last one ends at [`RowSlot::END`].
+    pub fn piece(start: RowSlot, table: &Table, store: &Store) -> Result<Self, StorageError> {
         let (mut piece, mut bytes) =
-            (Self { head: table.head, span: (start, Slot::END), ..Self::default() }, 0);
+            (Self { head: table.head, span: (start, RowSlot::END), ..Self::default() }, 0);
         for slot in table.slots.members_from(start) {
             if bytes >= PIECE_BYTES {
                 piece.span.1 = slot;
@@ -82,7 +82,7 @@ impl Entry {
         let Self { rows, findings, span: (start, end), .. } = &mut self;
         let named =
             rows.iter_mut().map(|(slot, _)| slot).chain(findings.iter_mut().map(|(slot, _)| slot));
-        for slot in named.chain([start, end]).filter(|slot| **slot != Slot::END) {
+        for slot in named.chain([start, end]).filter(|slot| **slot != RowSlot::END) {
             slot.0 = (i64::from(slot.0) + by) as u32;
         }
         self
@@ -90,7 +90,7 @@ impl Entry {
 
     /// The rows that it takes the place of. A lone node must read them before it writes.
     pub fn replaced(&self, table: &Table, store: &Store) -> Result<Replaced, StorageError> {
-        let span: Range<Slot> = self.span.0..self.span.1;
+        let span: Range<RowSlot> = self.span.0..self.span.1;
         let spanned = table.slots.members_from(span.start).take_while(|slot| span.contains(slot));
         let named = self.rows.iter().map(|(slot, _)| *slot);
         let mut rows = BTreeMap::new();

@@ -7,7 +7,7 @@ use super::armed::Armed;
 use super::codec::{Codec, VERSION};
 use super::request::{Step, WatchChange};
 use super::row::{Finding, Item, Key, Removal, Row, Stamped};
-use super::slots::{Slot, SlotSet};
+use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, decode, missing};
 use crate::lead::RepeatStamps;
 use crate::merge::{History, Subject, Wish};
@@ -23,11 +23,11 @@ const MAX_SPENDER_BYTES: usize = 8 << 20;
 /// The rows of one moment.
 #[derive(Debug)]
 pub(crate) struct WatchSnapshot {
-    tombstones: SlotSet,
-    watches: SlotSet,
-    armed: SlotSet,
+    tombstones: RowSlotSet,
+    watches: RowSlotSet,
+    armed: RowSlotSet,
     /// Where each record begins, once it is sorted.
-    starts: Vec<Slot>,
+    starts: Vec<RowSlot>,
     rows_per_record: usize,
 }
 
@@ -45,14 +45,15 @@ pub struct WatchExport {
 impl WatchSnapshot {
     pub(super) fn of(table: &Table) -> Self {
         let [tombstones, watches, armed] =
-            [&table.tombstones, &table.watches, &table.armed].map(SlotSet::clone);
+            [&table.tombstones, &table.watches, &table.armed].map(RowSlotSet::clone);
         Self { tombstones, watches, armed, starts: Vec::new(), rows_per_record: ROWS_PER_RECORD }
     }
 
     pub fn sort(&mut self) {
         let small = [&self.tombstones, &self.watches].into_iter();
-        let starts = small.flat_map(|set| set.members_from(Slot(0)).step_by(self.rows_per_record));
-        self.starts = starts.chain(self.armed.members_from(Slot(0))).collect();
+        let starts =
+            small.flat_map(|set| set.members_from(RowSlot(0)).step_by(self.rows_per_record));
+        self.starts = starts.chain(self.armed.members_from(RowSlot(0))).collect();
     }
 
     /// The same, with a record for each row.

@@ -22,7 +22,8 @@ pub(super) fn is_overtaken(armed: &Armed, after: u64, calls: &Calls, records: &R
         is_call && is_own && entry.index() > after
     };
     let subjects = armed.txids.iter().copied().map(Subject::Tx);
-    let mut kin = subjects.chain(arming.coins().map(Subject::Coin)).flat_map(|it| catalog.find(it));
+    let mut kin =
+        subjects.chain(arming.coins().map(Subject::Coin)).flat_map(|it| catalog.candidates(it));
     kin.any(|(_, entry)| is_unknown(entry))
         || calls.has_wallets_call_on(armed.owner, arming.all_txs())
 }

@@ -12,7 +12,7 @@ use ferro_pool::Pool;
 use super::codec::{Codec, codec_of_fields};
 use super::row::{BlockId, Finding, Key, Mark, Row, Spender};
 use super::scan::Scan;
-use super::slots::Slot;
+use super::slots::RowSlot;
 use super::spend::{Spend, SpendState};
 use super::table::{Table, decode};
 use crate::disk::Store;
@@ -47,7 +47,7 @@ pub struct SpendPage {
 enum Item {
     Read(Spend),
     /// With its row and its finding, if those have yet to be written.
-    Unread(Slot, [Option<Arc<[u8]>>; 2]),
+    Unread(RowSlot, [Option<Arc<[u8]>>; 2]),
 }
 
 impl SpendCursor {

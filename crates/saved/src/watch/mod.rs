@@ -79,14 +79,14 @@ pub use row::{BlockId, Spender};
 use scan::Scan;
 pub use scan::ScanContext;
 pub use search::{SearchJob, SearchOutcome};
-use slots::Slot;
+use slots::RowSlot;
 pub use spend::{Spend, SpendState};
 use table::Table;
 use unapplied::Unapplied;
 use waking::{Parts, Waking};
 
 /// A refill's cursors below this are slots. The packages' serials are all above it.
-pub(super) const CURSORS_END: u64 = Slot::END.0 as u64;
+pub(super) const CURSORS_END: u64 = RowSlot::END.0 as u64;
 
 /// How much is watched and armed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,7 +108,7 @@ pub(super) struct Watcher {
     unapplied: Unapplied,
     adoption: Adoption,
     /// Rows that have fired, and that an `abandonarmed` is about to remove.
-    leaving: Vec<Slot>,
+    leaving: Vec<RowSlot>,
     /// The abandonments under way that may end rows. The RPC server bounds these.
     abandoning: BTreeMap<CallId, (Txid, Submitter)>,
     seed: u64,
@@ -226,13 +226,13 @@ impl Watcher {
         (start, limit): (u32, usize),
         store: &Store,
     ) -> Result<ArmedPage, StorageError> {
-        let slots = self.table.census.under(sought, Slot(start));
+        let slots = self.table.census.under(sought, RowSlot(start));
         ArmedPage::of((slots, limit), |_| true, &self.table, store)
     }
 
     pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
         if let Some(row::Item::Tombstone(row::Removal::Channel(funding), _)) = change.next_item() {
-            let rows = self.table.channel(*funding, Slot(0));
+            let rows = self.table.channel(*funding, RowSlot(0));
             self.leaving.extend(rows.filter(|slot| self.table.fired.contains(*slot)));
         }
         self.changes.push(Some(id), change, routing);
@@ -337,8 +337,8 @@ impl Watcher {
         cursor: u64,
         store: &Store,
     ) -> Result<(Vec<u8>, Option<u64>), StorageError> {
-        let Slot(base) = self.table.own.end;
-        let piece = Entry::piece(Slot(base + cursor as u32), &self.table, store)?;
+        let RowSlot(base) = self.table.own.end;
+        let piece = Entry::piece(RowSlot(base + cursor as u32), &self.table, store)?;
         let piece = piece.shifted(-i64::from(base));
         Ok((piece.encode(), Some(piece.span.1.0.into())))
     }
@@ -362,11 +362,12 @@ impl Watcher {
         if table.armed.is_empty() {
             return;
         }
-        let may_end = record.submitter.is_wallet() && record.is_of_a_call();
+        let may_end = record.submitter.is_named() && record.is_of_a_call();
         let coins = record.submitted_txs().filter(|_| may_end).flat_map(Tx::outpoints);
         let subjects = coins.map(Subject::Coin).chain(record.names().map(Subject::Tx));
         let listeners = subjects.flat_map(|subject| table.listeners_of(subject));
-        let named = record.names().flat_map(|txid| table.index.find(Subject::Tx(txid))).map(Slot);
+        let named =
+            record.names().flat_map(|txid| table.index.candidates(Subject::Tx(txid))).map(RowSlot);
         Vec::from_iter(listeners.chain(named)).into_iter().for_each(|slot| table.doubt(slot));
     }
 
@@ -380,7 +381,7 @@ impl Watcher {
         let (table, mut awaited) = (&mut self.table, Vec::new());
         let subjects = txs.iter().map(|tx| Subject::Tx(tx.txid()));
         let indexed = table.index.find_places(subjects.clone());
-        let mut found = Vec::from_iter(indexed.into_iter().map(|(at, slot)| (at, Slot(slot))));
+        let mut found = Vec::from_iter(indexed.into_iter().map(|(at, slot)| (at, RowSlot(slot))));
         for (at, subject) in subjects.enumerate() {
             found.extend(table.listeners_of(subject).into_iter().map(|slot| (at, slot)));
         }

@@ -43,7 +43,7 @@ impl Parents {
         for txid in absent {
             match spendable(reconciler, txid, cx.pool, cx.chain)?.first() {
                 Some(parent) => {
-                    let mut holders = reconciler.records.catalog.find(Subject::Tx(txid));
+                    let mut holders = reconciler.records.catalog.candidates(Subject::Tx(txid));
                     parents.is_unjudged |=
                         holders.any(|(_, entry)| entry.is_open() && entry.state == State::Unjudged);
                     parents.kept_out.push(parent.clone());
@@ -56,7 +56,7 @@ impl Parents {
 
     /// Whether this one is missing, and in no open record either.
     pub fn has_no_trace_of(&self, txid: &Txid, reconciler: &Reconciler) -> bool {
-        let mut holders = reconciler.records.catalog.find(Subject::Tx(*txid));
+        let mut holders = reconciler.records.catalog.candidates(Subject::Tx(*txid));
         self.missing.contains(txid) && !holders.any(|(_, entry)| entry.is_open())
     }
 }

@@ -97,7 +97,8 @@ impl Watcher {
         reconciler: &mut Reconciler,
         chain: &dyn ChainView,
     ) -> Result<(), StorageError> {
-        let fired = reconciler.records.catalog.find(Fuse::channel(funding)).map(|(slot, _)| slot);
+        let fired =
+            reconciler.records.catalog.candidates(Fuse::channel(funding)).map(|(slot, _)| slot);
         for slot in BTreeSet::from_iter(fired) {
             let records = &reconciler.records;
             let Some(entry) = records.catalog.get(slot).filter(|it| it.is_wanted()) else {

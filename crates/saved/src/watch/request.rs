@@ -6,7 +6,7 @@ use ferro_chain::{OutPoint, Txid};
 
 use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
-use super::slots::Slot;
+use super::slots::RowSlot;
 use crate::{
     Allowance, BatchId, Context, Ending, ImportOutcome, StorageError, Submitter, Timestamp,
 };
@@ -24,7 +24,7 @@ pub struct WatchChange {
     /// Whose call it is, and that one's own quota if it is a named account.
     pub(super) caller: (Submitter, Option<Allowance>),
     /// For the tombstone that is next: where its channel's rows go on.
-    pub(super) progress: Slot,
+    pub(super) progress: RowSlot,
     /// What has become of copies so far.
     pub(super) outcome: ImportOutcome,
 }
@@ -44,7 +44,7 @@ pub(super) enum Step {
     /// With what a backup knows of its spend. A tombstone also removes the rows that it ends.
     Add(Stamped, Option<Box<Finding>>),
     /// Removes the row in this slot, if it still has this serial. Without an ending, nobody is told.
-    End { slot: Slot, serial: u64, ending: Option<Ending> },
+    End { slot: RowSlot, serial: u64, ending: Option<Ending> },
 }
 
 /// A limit that a call would exceed.
@@ -145,7 +145,7 @@ impl WatchChange {
     }
 
     pub(super) fn of(source: Source, steps: impl IntoIterator<Item = Step>) -> Self {
-        let (steps, progress) = (steps.into_iter().collect(), Slot(0));
+        let (steps, progress) = (steps.into_iter().collect(), RowSlot(0));
         Self {
             steps,
             source,

@@ -8,7 +8,7 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::armed::{Armed, Arming};
 use super::codec::{Codec, codec_of_fields};
-use super::slots::Slot;
+use super::slots::RowSlot;
 use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::record::Fired;
@@ -33,8 +33,8 @@ const IS_COPY: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Key {
-    Row(Slot),
-    Finding(Slot),
+    Row(RowSlot),
+    Finding(RowSlot),
     Head,
     Mark,
     Own,
@@ -104,9 +104,9 @@ pub(super) struct Head {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Own {
     /// Those below this slot. Entries count their slots from here.
-    pub end: Slot,
+    pub end: RowSlot,
     /// Those from this slot on came from a log that was the same as the group's up to `shared_index`.
-    pub logged_from: Slot,
+    pub logged_from: RowSlot,
     pub shared_index: u64,
 }
 
@@ -158,8 +158,8 @@ pub struct Spender {
 impl Key {
     pub fn of(key: u64) -> Result<Self, WireError> {
         let kinds = [
-            Self::Row(Slot(key as u32)),
-            Self::Finding(Slot(key as u32)),
+            Self::Row(RowSlot(key as u32)),
+            Self::Finding(RowSlot(key as u32)),
             Self::Head,
             Self::Mark,
             Self::Own,
@@ -170,14 +170,14 @@ impl Key {
     }
 
     pub fn number(self) -> u64 {
-        let (kind, Slot(slot)) = match self {
+        let (kind, RowSlot(slot)) = match self {
             Self::Row(slot) => (0, slot),
             Self::Finding(slot) => (1, slot),
-            Self::Head => (2, Slot(0)),
-            Self::Mark => (2, Slot(1)),
-            Self::Own => (2, Slot(2)),
-            Self::Size => (2, Slot(3)),
-            Self::Floor => (2, Slot(4)),
+            Self::Head => (2, RowSlot(0)),
+            Self::Mark => (2, RowSlot(1)),
+            Self::Own => (2, RowSlot(2)),
+            Self::Size => (2, RowSlot(3)),
+            Self::Floor => (2, RowSlot(4)),
         };
         KEYS.start + (kind << u32::BITS) + u64::from(slot)
     }

@@ -14,7 +14,7 @@ use ferro_wire::Moment;
 
 use super::row::{BlockId, Finding, Item, Key, Mark, Row, Spender};
 use super::search::{Search, SearchOutcome, Sought};
-use super::slots::Slot;
+use super::slots::RowSlot;
 use super::spend::{Spend, SpendState};
 use super::table::{CHANNEL, Table, read};
 use crate::disk::Store;
@@ -48,21 +48,21 @@ pub(super) struct Scan {
     /// What has entered the pool during this input.
     pub arrivals: Vec<Tx>,
     /// The rows whose spends have left the chain, until that is told.
-    undone: VecDeque<Slot>,
+    undone: VecDeque<RowSlot>,
     /// By the serials of their rows. Some may have left the pool since the last block.
     pub pooled: BTreeMap<u64, (OutPoint, Submitter)>,
     pub searching: BTreeMap<u64, Sought>,
     /// Outputs of transactions that a snapshot may have left out. Some may have shown up since the last block.
     pub forgotten: BTreeMap<u64, (OutPoint, Submitter)>,
     /// Those of these two kinds that are to be checked again once the blocks below a snapshot have come.
-    postponed: BTreeMap<u64, Slot>,
+    postponed: BTreeMap<u64, RowSlot>,
     pub search: Search,
     /// What the search has found, until it is recorded.
     searched: Vec<(Sought, Option<Finding>)>,
     /// The blocks that have just spent fundings, until those channels have been checked.
     pub closings: BTreeMap<OutPoint, BlockId>,
     /// The rows that are to be checked again, since a read has failed.
-    pub unreadable: Vec<Slot>,
+    pub unreadable: Vec<RowSlot>,
     retry_at: Moment,
     pub events: Vec<Event>,
 }
@@ -255,7 +255,7 @@ impl Scan {
         for (slot, coin, tx) in look_up(txs, table) {
             if slot == CHANNEL {
                 self.closings.insert(coin, block);
-                Vec::from_iter(table.channel(coin, Slot(0)))
+                Vec::from_iter(table.channel(coin, RowSlot(0)))
                     .into_iter()
                     .for_each(|slot| table.doubt(slot));
             } else if let Some((serial, _)) =
@@ -268,7 +268,7 @@ impl Scan {
     }
 
     /// Asks the coins and the pool about a row, with the scan at the tip.
-    fn check(&mut self, slot: Slot, table: &mut Table, store: &mut Store, cx: &ScanContext<'_>) {
+    fn check(&mut self, slot: RowSlot, table: &mut Table, store: &mut Store, cx: &ScanContext<'_>) {
         let ScanContext { chain, pool, .. } = *cx;
         let Some((serial, outpoint)) = self.watch(slot, store) else { return };
         let owner = table.census.owner(slot);
@@ -326,7 +326,7 @@ impl Scan {
 
     fn record(
         &mut self,
-        (slot, outpoint): (Slot, OutPoint),
+        (slot, outpoint): (RowSlot, OutPoint),
         finding: Finding,
         table: &mut Table,
         store: &mut Store,
@@ -357,7 +357,7 @@ impl Scan {
         );
     }
 
-    fn tell_undone(&mut self, slot: Slot, table: &mut Table, store: &Store) {
+    fn tell_undone(&mut self, slot: RowSlot, table: &mut Table, store: &Store) {
         if let Some((serial, outpoint)) = self.watch(slot, store) {
             table.unchecked.insert(slot);
             let finding = read::<Finding>(Key::Finding(slot), store).ok().flatten();
@@ -373,7 +373,7 @@ impl Scan {
     }
 
     /// The serial and the outpoint of a row that watches one.
-    fn watch(&mut self, slot: Slot, store: &Store) -> Option<(u64, OutPoint)> {
+    fn watch(&mut self, slot: RowSlot, store: &Store) -> Option<(u64, OutPoint)> {
         let Row { serial, item: Item::Watch(outpoint, _), .. } = self.row(slot, store)? else {
             return None;
         };
@@ -381,7 +381,7 @@ impl Scan {
     }
 
     /// One that cannot be read keeps the scan from being complete, until it has been checked.
-    pub fn row(&mut self, slot: Slot, store: &Store) -> Option<Row> {
+    pub fn row(&mut self, slot: RowSlot, store: &Store) -> Option<Row> {
         read(Key::Row(slot), store).inspect_err(|_| self.unreadable.push(slot)).ok()?
     }
 }
@@ -390,7 +390,7 @@ impl Scan {
 fn look_up<'a>(
     txs: &'a [Tx],
     table: &mut Table,
-) -> impl Iterator<Item = (Slot, OutPoint, &'a Tx)> + use<'a> {
+) -> impl Iterator<Item = (RowSlot, OutPoint, &'a Tx)> + use<'a> {
     let (has_armed, mut starts, mut count) =
         (!table.armed.is_empty(), Vec::with_capacity(txs.len()), 0);
     let subjects = prefetch::with_inputs(txs).flat_map(|tx| {
@@ -400,7 +400,7 @@ fn look_up<'a>(
     });
     let mut spends = Vec::new();
     for (place, slot) in table.index.find_places(subjects) {
-        let (position, slot) = (starts.partition_point(|start| *start <= place) - 1, Slot(slot));
+        let (position, slot) = (starts.partition_point(|start| *start <= place) - 1, RowSlot(slot));
         match (
             txs[position].outpoint((place - starts[position]) as u32),
             table.armed.contains(slot),

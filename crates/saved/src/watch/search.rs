@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ferro_chain::{BlockReader, Chain, HeaderId, OutPoint};
 
 use super::row::{BlockId, Finding, Spender};
-use super::slots::Slot;
+use super::slots::RowSlot;
 
 #[derive(Default)]
 pub(super) struct Search {
@@ -18,7 +18,7 @@ pub(super) struct Search {
 /// An outpoint that the chain no longer has.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sought {
-    pub slot: Slot,
+    pub slot: RowSlot,
     pub serial: u64,
     pub outpoint: OutPoint,
     /// The height of the block that made it.

@@ -2,9 +2,9 @@
 
 /// A row's place. It is used again once its row has been removed, so the store's keys stay dense.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Slot(pub u32);
+pub(super) struct RowSlot(pub u32);
 
-impl Slot {
+impl RowSlot {
     /// No row has it.
     pub const END: Self = Self(u32::MAX);
 }
@@ -14,14 +14,14 @@ const WORD_BITS: u32 = u64::BITS;
 const WORDS_PER_PAGE: usize = 1 << 15;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct SlotSet {
+pub(super) struct RowSlotSet {
     pages: Vec<Vec<u64>>,
     len: usize,
     /// No word before this one has a member.
     first_word: usize,
 }
 
-impl SlotSet {
+impl RowSlotSet {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -30,19 +30,19 @@ impl SlotSet {
         self.len == 0
     }
 
-    pub fn contains(&self, slot: Slot) -> bool {
+    pub fn contains(&self, slot: RowSlot) -> bool {
         let (word, bit) = place(slot);
         self.word(word) & bit != 0
     }
 
-    pub fn insert(&mut self, slot: Slot) {
+    pub fn insert(&mut self, slot: RowSlot) {
         let (word, bit) = place(slot);
         self.len += usize::from(!self.contains(slot));
         *self.word_mut(word) |= bit;
         self.first_word = self.first_word.min(word);
     }
 
-    pub fn remove(&mut self, slot: Slot) {
+    pub fn remove(&mut self, slot: RowSlot) {
         if self.contains(slot) {
             let (word, bit) = place(slot);
             *self.word_mut(word) &= !bit;
@@ -50,26 +50,26 @@ impl SlotSet {
         }
     }
 
-    pub fn pop_first(&mut self) -> Option<Slot> {
-        let start = Slot(self.first_word as u32 * WORD_BITS);
+    pub fn pop_first(&mut self) -> Option<RowSlot> {
+        let start = RowSlot(self.first_word as u32 * WORD_BITS);
         let first = self.members_from(start).take(self.len).next()?;
         self.remove(first);
         self.first_word = place(first).0;
         Some(first)
     }
 
-    pub fn members_from(&self, start: Slot) -> impl Iterator<Item = Slot> {
+    pub fn members_from(&self, start: RowSlot) -> impl Iterator<Item = RowSlot> {
         self.words_from(place(start).0).flat_map(members).filter(move |slot| *slot >= start)
     }
 
-    pub fn count_from(&self, start: Slot) -> usize {
+    pub fn count_from(&self, start: RowSlot) -> usize {
         let (first, bit) = place(start);
         let mask = |index| if index == first { !(bit - 1) } else { u64::MAX };
         self.words_from(first).map(|(index, word)| (word & mask(index)).count_ones() as usize).sum()
     }
 
     /// The slots from `start` on that it lacks, lowest first and without end.
-    pub fn gaps(&self, start: Slot) -> impl Iterator<Item = Slot> {
+    pub fn gaps(&self, start: RowSlot) -> impl Iterator<Item = RowSlot> {
         let words = (place(start).0..).map(|index| (index, !self.word(index)));
         words.flat_map(members).filter(move |slot| *slot >= start)
     }
@@ -97,15 +97,15 @@ impl SlotSet {
     }
 }
 
-fn place(Slot(slot): Slot) -> (usize, u64) {
+fn place(RowSlot(slot): RowSlot) -> (usize, u64) {
     ((slot / WORD_BITS) as usize, 1 << (slot % WORD_BITS))
 }
 
-fn members((index, mut word): (usize, u64)) -> impl Iterator<Item = Slot> {
+fn members((index, mut word): (usize, u64)) -> impl Iterator<Item = RowSlot> {
     std::iter::from_fn(move || {
         let bit = (word != 0).then(|| word.trailing_zeros())?;
         word &= word - 1;
-        Some(Slot(index as u32 * WORD_BITS + bit))
+        Some(RowSlot(index as u32 * WORD_BITS + bit))
     })
 }
 
@@ -123,10 +123,10 @@ mod tests {
     }
 
     fn agrees_from(first: u32) {
-        let (mut set, mut model) = (SlotSet::default(), BTreeSet::new());
+        let (mut set, mut model) = (RowSlotSet::default(), BTreeSet::new());
         for step in 0..20_000u64 {
             let draw = KeyedHasher::new(1).hash(&step);
-            let slot = Slot(first + (draw >> 8) as u32 % 300);
+            let slot = RowSlot(first + (draw >> 8) as u32 % 300);
             match draw % 5 {
                 0 => assert_eq!(set.pop_first(), model.pop_first()),
                 1 => _ = (set.remove(slot), model.remove(&slot)),
@@ -137,7 +137,7 @@ mod tests {
             assert!(set.members_from(slot).eq(model.range(slot..).copied()));
             assert_eq!(
                 set.gaps(slot).nth(2),
-                (slot.0..).map(Slot).filter(|gap| !model.contains(gap)).nth(2)
+                (slot.0..).map(RowSlot).filter(|gap| !model.contains(gap)).nth(2)
             );
         }
     }

@@ -10,37 +10,37 @@ use super::armed::Armed;
 use super::census::Census;
 use super::codec::Codec;
 use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Removal, Row, Size};
-use super::slots::{Slot, SlotSet};
+use super::slots::{RowSlot, RowSlotSet};
 use crate::disk::Store;
 use crate::index::SubjectIndex;
 use crate::{StorageError, Submitter};
 
 /// Stands in the index for all the armed rows of a funding outpoint. A busy channel has too many for one tag.
-pub(super) const CHANNEL: Slot = Slot(Slot::END.0 - 1);
+pub(super) const CHANNEL: RowSlot = RowSlot(RowSlot::END.0 - 1);
 /// The [`Size`] is saved again once the index has changed by so many words.
 const SIZE_STEP: u32 = 1 << 16;
 
 pub(super) struct Table {
     pub head: Head,
-    pub slots: SlotSet,
+    pub slots: RowSlotSet,
     pub own: Own,
     pub own_count: usize,
     pub index: SubjectIndex,
     /// New rows get no slot below this one.
-    pub floor: Slot,
+    pub floor: RowSlot,
     /// Those of the slots that hold watched outpoints.
-    pub watches: SlotSet,
+    pub watches: RowSlotSet,
     /// Those that hold tombstones, and the same with their serials.
-    pub tombstones: SlotSet,
-    pub tombstones_by_age: BTreeSet<(u64, Slot)>,
+    pub tombstones: RowSlotSet,
+    pub tombstones_by_age: BTreeSet<(u64, RowSlot)>,
     /// The channels that have got one since their fired records were last looked at.
     pub just_disarmed: Vec<OutPoint>,
     /// Those of the slots that hold armed records, and the disk that those take.
-    pub armed: SlotSet,
+    pub armed: RowSlotSet,
     pub armed_bytes: u64,
     pub census: Census,
     /// Those of them that claim a wallet's slot.
-    pub claimants: SlotSet,
+    pub claimants: RowSlotSet,
     /// For each that has a funding outpoint, that outpoint's tag and then its slot.
     by_funding: BTreeSet<u64>,
     /// The same during a start, since a tree is quicker to build at once, and smaller then.
@@ -51,20 +51,20 @@ pub(super) struct Table {
     /// Those of watched outpoints, by the serials of their rows.
     pub findings: BTreeMap<u64, Found>,
     /// The rows of which the coins have yet to be asked. Any other's spend is found by the scan.
-    pub unchecked: SlotSet,
+    pub unchecked: RowSlotSet,
     /// The same for armed rows, which no listing waits for.
-    pub unchecked_armed: SlotSet,
+    pub unchecked_armed: RowSlotSet,
     /// Armed rows whose parents may just have come. They go before all else.
-    pub woken: SlotSet,
+    pub woken: RowSlotSet,
     /// Those that sleep on although their awaited parents have come. Every start checks them again.
-    pub listeners: SlotSet,
+    pub listeners: RowSlotSet,
     /// The tag of each coin that they spend and each parent that they lack, and then their slots. Very many may
     /// share one.
     listening: BTreeSet<u64>,
     /// Those that have fired in this run.
-    pub fired: SlotSet,
+    pub fired: RowSlotSet,
     /// Those, the ones that later calls have ended, and the ones whose fundings have been spent for long enough.
-    pub ending: SlotSet,
+    pub ending: RowSlotSet,
     /// What the next start may rely on.
     pub mark: Option<Mark>,
     /// The scan has read the active chain up to here.
@@ -74,7 +74,7 @@ pub(super) struct Table {
 /// What memory has of a [`Finding`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Found {
-    pub slot: Slot,
+    pub slot: RowSlot,
     pub block: BlockId,
     pub has_spender: bool,
     /// Whether its block is among those that have been scanned.
@@ -91,18 +91,18 @@ impl Table {
             slots,
             own: Own::default(),
             own_count: 0,
-            floor: Slot(0),
-            watches: SlotSet::default(),
-            tombstones: SlotSet::default(),
+            floor: RowSlot(0),
+            watches: RowSlotSet::default(),
+            tombstones: RowSlotSet::default(),
             tombstones_by_age: BTreeSet::new(),
             just_disarmed: Vec::new(),
-            listeners: SlotSet::default(),
+            listeners: RowSlotSet::default(),
             listening: BTreeSet::new(),
             index: SubjectIndex::with_capacity(seed, size.index_words as usize),
             armed,
             armed_bytes,
             census: Census::default(),
-            claimants: SlotSet::default(),
+            claimants: RowSlotSet::default(),
             by_funding,
             loaded_fundings: Vec::with_capacity(
                 size.fundings as usize + SIZE_STEP.min(size.fundings) as usize,
@@ -176,7 +176,7 @@ impl Table {
         subject: Subject,
         is_wanted: impl Fn(&Item) -> bool,
         store: &Store,
-    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+    ) -> Result<Vec<(RowSlot, Row)>, StorageError> {
         self.find_among(&self.slots, subject, is_wanted, store)
     }
 
@@ -185,7 +185,7 @@ impl Table {
         &self,
         item: &Item,
         store: &Store,
-    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+    ) -> Result<Vec<(RowSlot, Row)>, StorageError> {
         let mut found = Vec::new();
         for removal in item.removals().take_while(|_| !self.tombstones.is_empty()) {
             found.extend(self.tombstones_for((removal, item.owner()), store)?);
@@ -197,7 +197,7 @@ impl Table {
         &self,
         (removal, owner): (Removal, Submitter),
         store: &Store,
-    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+    ) -> Result<Vec<(RowSlot, Row)>, StorageError> {
         let is_its = |other: &Item| *other == Item::Tombstone(removal, owner);
         self.find_among(&self.tombstones, removal.subject(), is_its, store)
     }
@@ -216,32 +216,33 @@ impl Table {
     }
 
     /// The armed rows that claim the slot with this key, and the tombstone that marks its highest sequence.
-    pub fn claims(&self, key: Txid, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
+    pub fn claims(&self, key: Txid, store: &Store) -> Result<Vec<(RowSlot, Row)>, StorageError> {
         self.find(Subject::Tx(key), |item| item.claim().is_some_and(|(own, _)| own == key), store)
     }
 
     /// Has [`listeners_of`](Self::listeners_of) give this slot, for as long as it has its row.
-    pub fn listen(&mut self, slot: Slot, subjects: impl Iterator<Item = Subject>) {
+    pub fn listen(&mut self, slot: RowSlot, subjects: impl Iterator<Item = Subject>) {
         self.listeners.insert(slot);
         self.listening.extend(self.index.words(subjects, slot.0));
     }
 
-    pub fn listeners_of(&self, subject: Subject) -> Vec<Slot> {
+    pub fn listeners_of(&self, subject: Subject) -> Vec<RowSlot> {
         let tag = (!self.listening.is_empty()).then(|| self.index.tag(subject));
         let words =
             tag.into_iter().flat_map(|tag| self.listening.range(tag..=tag | u64::from(u32::MAX)));
-        words.map(|word| Slot(*word as u32)).collect()
+        words.map(|word| RowSlot(*word as u32)).collect()
     }
 
     fn find_among(
         &self,
-        slots: &SlotSet,
+        slots: &RowSlotSet,
         subject: Subject,
         is_wanted: impl Fn(&Item) -> bool,
         store: &Store,
-    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+    ) -> Result<Vec<(RowSlot, Row)>, StorageError> {
         let mut rows = Vec::new();
-        for slot in self.index.find(subject).map(Slot).filter(|slot| slots.contains(*slot)) {
+        for slot in self.index.candidates(subject).map(RowSlot).filter(|slot| slots.contains(*slot))
+        {
             let row = read::<Row>(Key::Row(slot), store)?;
             rows.extend(row.filter(|row| is_wanted(&row.item)).map(|row| (slot, row)));
         }
@@ -249,17 +250,21 @@ impl Table {
     }
 
     /// The rows with this item's id. Only a member can have two, of which one is its own.
-    pub fn copies_of(&self, item: &Item, store: &Store) -> Result<Vec<(Slot, Row)>, StorageError> {
+    pub fn copies_of(
+        &self,
+        item: &Item,
+        store: &Store,
+    ) -> Result<Vec<(RowSlot, Row)>, StorageError> {
         let subject = item.subjects().next().expect("every row has one");
         self.find(subject, |other| other.id() == item.id(), store)
     }
 
-    pub fn is_own(&self, slot: Slot) -> bool {
+    pub fn is_own(&self, slot: RowSlot) -> bool {
         slot < self.own.end
     }
 
     /// That of the change which added a row. An own one is earlier than the whole log.
-    pub fn index_of(&self, slot: Slot, row: &Row) -> u64 {
+    pub fn index_of(&self, slot: RowSlot, row: &Row) -> u64 {
         if self.is_own(slot) { 0 } else { row.judged_at + 1 }
     }
 
@@ -270,7 +275,7 @@ impl Table {
     pub fn set_own(&mut self, own: Own) {
         self.own = own;
         self.own_count =
-            self.slots.members_from(Slot(0)).take_while(|slot| *slot < own.end).count();
+            self.slots.members_from(RowSlot(0)).take_while(|slot| *slot < own.end).count();
     }
 
     /// The armed rows that hold this transaction, and that `viewer` is shown.
@@ -278,7 +283,7 @@ impl Table {
         &self,
         (txid, viewer): (Txid, Option<Submitter>),
         store: &Store,
-    ) -> Result<Vec<(Slot, Row)>, StorageError> {
+    ) -> Result<Vec<(RowSlot, Row)>, StorageError> {
         self.find(
             Subject::Tx(txid),
             |item| item.holds(txid) && item.owner().is_shown_to(viewer),
@@ -287,13 +292,13 @@ impl Table {
     }
 
     /// The slots from `start` on of the rows that name `funding`, and perhaps those of another.
-    pub fn channel(&self, funding: OutPoint, start: Slot) -> impl Iterator<Item = Slot> {
-        let [first, last] = [start, Slot::END].map(|slot| self.funding_word(funding, slot));
-        self.by_funding.range(first..=last).map(|word| Slot(*word as u32))
+    pub fn channel(&self, funding: OutPoint, start: RowSlot) -> impl Iterator<Item = RowSlot> {
+        let [first, last] = [start, RowSlot::END].map(|slot| self.funding_word(funding, slot));
+        self.by_funding.range(first..=last).map(|word| RowSlot(*word as u32))
     }
 
     /// Has the coins asked about a row again.
-    pub fn doubt(&mut self, slot: Slot) {
+    pub fn doubt(&mut self, slot: RowSlot) {
         if self.armed.contains(slot) {
             self.unchecked_armed.insert(slot);
         } else if self.watches.contains(slot) {
@@ -302,7 +307,7 @@ impl Table {
     }
 
     /// Takes a row for a free slot. The caller writes it.
-    pub fn insert(&mut self, slot: Slot, row: &Row, store: &mut Store) {
+    pub fn insert(&mut self, slot: RowSlot, row: &Row, store: &mut Store) {
         // A refill brings rows that are older than some which have been checked.
         self.lower_mark(row.serial.saturating_sub(1), store);
         self.save_size(store);
@@ -311,7 +316,7 @@ impl Table {
             self.just_disarmed.push(funding);
         }
         if let Some(funding) = self.add(slot, row) {
-            if self.channel(funding, Slot(0)).next().is_none() {
+            if self.channel(funding, RowSlot(0)).next().is_none() {
                 self.index.insert_words(&[self.funding_word(funding, CHANNEL)]);
             }
             self.by_funding.insert(self.funding_word(funding, slot));
@@ -319,7 +324,7 @@ impl Table {
     }
 
     /// Forgets a row. The caller deletes it.
-    pub fn remove(&mut self, slot: Slot, row: &Row, store: &mut Store) {
+    pub fn remove(&mut self, slot: RowSlot, row: &Row, store: &mut Store) {
         self.save_size(store);
         self.own_count -= usize::from(self.is_own(slot));
         if self.listeners.contains(slot)
@@ -342,7 +347,7 @@ impl Table {
         let armed = row.item.armed().inspect(|armed| self.armed_bytes -= armed.disk_bytes());
         if let Some(funding) = armed.and_then(|armed| armed.funding) {
             self.by_funding.remove(&self.funding_word(funding, slot));
-            if self.channel(funding, Slot(0)).next().is_none() {
+            if self.channel(funding, RowSlot(0)).next().is_none() {
                 self.index.remove([Subject::Coin(funding)].into_iter(), CHANNEL.0);
             }
         }
@@ -352,7 +357,7 @@ impl Table {
     }
 
     /// Forgets a row that no entry will remove, and deletes it in the background.
-    pub fn discard(&mut self, slot: Slot, row: &Row, store: &mut Store) {
+    pub fn discard(&mut self, slot: RowSlot, row: &Row, store: &mut Store) {
         self.remove(slot, row, store);
         store.delete_later(Key::Row(slot).number());
     }
@@ -360,7 +365,7 @@ impl Table {
     /// Keeps a row's finding, unless it has a better one. Returns whether that is now its confirmed spend.
     pub fn record(
         &mut self,
-        (slot, finding): (Slot, &Finding),
+        (slot, finding): (RowSlot, &Finding),
         store: &mut Store,
         chain: &dyn ChainView,
     ) -> bool {
@@ -382,7 +387,7 @@ impl Table {
 
     /// Some blocks cannot be read, so no row's absence from the findings means anything.
     pub fn doubt_all(&mut self, store: &mut Store) {
-        self.slots.clone().members_from(Slot(0)).for_each(|slot| self.doubt(slot));
+        self.slots.clone().members_from(RowSlot(0)).for_each(|slot| self.doubt(slot));
         self.lower_mark(0, store);
     }
 
@@ -412,7 +417,7 @@ impl Table {
     }
 
     /// Does all but index it, and returns its funding.
-    fn add(&mut self, slot: Slot, row: &Row) -> Option<OutPoint> {
+    fn add(&mut self, slot: RowSlot, row: &Row) -> Option<OutPoint> {
         self.slots.insert(slot);
         self.census.count(slot, &row.item, true);
         self.head.last_serial = self.head.last_serial.max(row.serial);
@@ -439,13 +444,13 @@ impl Table {
         row.item.armed()?.funding
     }
 
-    fn funding_word(&self, funding: OutPoint, slot: Slot) -> u64 {
+    fn funding_word(&self, funding: OutPoint, slot: RowSlot) -> u64 {
         self.index.tag(Subject::Coin(funding)) | u64::from(slot.0)
     }
 }
 
 impl Found {
-    fn new(slot: Slot, finding: &Finding, is_active: bool) -> Self {
+    fn new(slot: RowSlot, finding: &Finding, is_active: bool) -> Self {
         Self { slot, block: finding.block, has_spender: finding.spender.is_some(), is_active }
     }
 }

@@ -13,7 +13,7 @@ use super::deadline::count_start;
 use super::entry::Entry;
 use super::parents::Parents;
 use super::row::Row;
-use super::slots::Slot;
+use super::slots::RowSlot;
 use crate::calls::Calls;
 use crate::calls::firing::Standing;
 use crate::context::Context;
@@ -28,9 +28,9 @@ const CHECKS_PER_SLICE: usize = 64;
 #[derive(Default)]
 pub(super) struct Unapplied {
     /// Absent while there is a leader, and until the log has been read.
-    rows: Option<BTreeMap<Slot, Row>>,
+    rows: Option<BTreeMap<RowSlot, Row>>,
     /// Where and when the round through them goes on.
-    round: (Slot, Moment),
+    round: (RowSlot, Moment),
 }
 
 impl Unapplied {
@@ -57,7 +57,7 @@ impl Unapplied {
         let mut slots = rows.range(self.round.0..).map(|(slot, _)| *slot);
         let due = Vec::from_iter(slots.by_ref().take(CHECKS_PER_SLICE));
         let next = slots.next().map(|slot| (slot, cx.clock.now));
-        self.round = next.unwrap_or((Slot::default(), cx.clock.now + PERIOD));
+        self.round = next.unwrap_or((RowSlot::default(), cx.clock.now + PERIOD));
         for slot in due {
             if fire_if_due(&rows[&slot], calls, reconciler, cx)
                 .is_some_and(|it| it != Standing::Needed)
@@ -69,7 +69,7 @@ impl Unapplied {
 }
 
 /// Those that the entries would add, and not remove again. One that claims a slot needs a leader.
-fn armed_rows(log: &dyn Log) -> BTreeMap<Slot, Row> {
+fn armed_rows(log: &dyn Log) -> BTreeMap<RowSlot, Row> {
     let entries = log.unapplied().into_iter().filter_map(|(_, bytes)| Entry::decode(&bytes).ok());
     let last = BTreeMap::from_iter(entries.flat_map(|entry| entry.rows));
     let may_fire = |row: &Row| row.item.armed().is_some() && row.item.claim().is_none();

@@ -26,7 +26,7 @@ use super::parents::Parents;
 use super::request::{Source, Step, WatchChange};
 use super::row::{BlockId, Finding, Key, Row};
 use super::scan::Scan;
-use super::slots::Slot;
+use super::slots::RowSlot;
 use super::table::{Table, read};
 use crate::calls::Calls;
 use crate::calls::firing::Standing;
@@ -48,13 +48,13 @@ const TRIMMED_PER_ROUND: usize = 1 << 16;
 
 pub(super) struct Waking {
     /// By the height, and by the median time, at which they are due.
-    alarms: [BTreeSet<(u32, Slot)>; 2],
+    alarms: [BTreeSet<(u32, RowSlot)>; 2],
     /// Where and when the round through the ending rows goes on.
-    round: (Slot, Moment),
+    round: (RowSlot, Moment),
     keep_blocks: u32,
     held_until: Moment,
     /// The rows that wait for a call which is about to end them, or for a parent's reconciliation, and when they are next checked.
-    put_off: (BTreeSet<Slot>, Moment),
+    put_off: (BTreeSet<RowSlot>, Moment),
     contests: Contests,
     pub clearance: Clearance,
 }
@@ -83,7 +83,7 @@ impl Waking {
     ) {
         let tip = chain.tip();
         for (alarms, now) in self.alarms.iter_mut().zip([tip.height, tip.median_time]) {
-            let later = alarms.split_off(&(now, Slot::END));
+            let later = alarms.split_off(&(now, RowSlot::END));
             std::mem::replace(alarms, later)
                 .into_iter()
                 .for_each(|(_, slot)| table.woken.insert(slot));
@@ -155,7 +155,7 @@ impl Waking {
         (!ended.is_empty()).then(|| WatchChange::of(Source::Node, ended))
     }
 
-    fn end_of(&self, slot: Slot, parts: &mut Parts<'_>, cx: &Context<'_>) -> Option<Step> {
+    fn end_of(&self, slot: RowSlot, parts: &mut Parts<'_>, cx: &Context<'_>) -> Option<Step> {
         let Parts { table, scan, reconciler, .. } = parts;
         let row = scan.row(slot, &reconciler.records.store)?;
         let (armed, arming) = row.item.armed().and_then(|it| Some((it, it.open().ok()?)))?;
@@ -182,7 +182,7 @@ impl Waking {
 
     fn check(
         &mut self,
-        slot: Slot,
+        slot: RowSlot,
         parts: &mut Parts<'_>,
         cx: &mut Context<'_>,
     ) -> Result<(), StorageError> {
@@ -193,7 +193,9 @@ impl Waking {
         let chain = &*reached;
         let is_awaiting = armed.lacks_awaited_parent(cx.pool, chain);
         // Nearly every row ends here, before its transactions are hashed.
-        if is_awaiting && row.item.subjects().all(|it| records.catalog.find(it).next().is_none()) {
+        if is_awaiting
+            && row.item.subjects().all(|it| records.catalog.candidates(it).next().is_none())
+        {
             self.follow_funding((slot, &row), parts, cx);
             return Ok(());
         }
@@ -252,7 +254,7 @@ impl Waking {
 
     fn is_cleared(
         &mut self,
-        (slot, row): (Slot, &Row),
+        (slot, row): (RowSlot, &Row),
         parts: &Parts<'_>,
         cx: &Context<'_>,
     ) -> bool {
@@ -268,7 +270,7 @@ impl Waking {
     /// Sees to the end of a row that lacks a parent, if its funding is spent. Returns whether that is.
     fn follow_funding(
         &mut self,
-        (slot, row): (Slot, &Row),
+        (slot, row): (RowSlot, &Row),
         parts: &mut Parts<'_>,
         cx: &Context<'_>,
     ) -> bool {
@@ -288,7 +290,7 @@ impl Waking {
         // The channel's rows from before its funding confirmed have no sighting of that.
         if closed_in.is_none() && chain.forgotten_height().is_some() {
             parts.scan.closings.insert(funding, block);
-            let others = Vec::from_iter(parts.table.channel(funding, Slot(0)));
+            let others = Vec::from_iter(parts.table.channel(funding, RowSlot(0)));
             others.into_iter().for_each(|other| parts.table.doubt(other));
         }
         match self.buried_at(block) {
@@ -308,14 +310,14 @@ fn has_endings(table: &Table) -> bool {
 }
 
 /// Gives an armed row its [`Finding`].
-fn note((slot, row): (Slot, &Row), block: BlockId, store: &mut Store) {
+fn note((slot, row): (RowSlot, &Row), block: BlockId, store: &mut Store) {
     if noted_block(slot, row, store) != Some(block) {
         let finding = Finding { serial: row.serial, block, spender: None };
         store.put_later(Key::Finding(slot).number(), finding.encode());
     }
 }
 
-fn noted_block(slot: Slot, row: &Row, store: &Store) -> Option<BlockId> {
+fn noted_block(slot: RowSlot, row: &Row, store: &Store) -> Option<BlockId> {
     let finding = read::<Finding>(Key::Finding(slot), store).ok()??;
     (finding.serial == row.serial).then_some(finding.block)
 }

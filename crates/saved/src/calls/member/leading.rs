@@ -198,7 +198,7 @@ impl Calls {
         let record = &draft.body.record;
         let committed = reconciler.records.highest_index();
         if let Some(Routing { after, .. }) = call.position.routing
-            && call.submitter.is_wallet()
+            && call.submitter.is_named()
             && !is_for_the_log
             && self.member.armings.has_missed((record, after), committed)
         {

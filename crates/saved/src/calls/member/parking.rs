@@ -158,8 +158,11 @@ impl Calls {
             return;
         }
         let coins = logged.submitted_txs().flat_map(Tx::outpoints).map(Subject::Coin);
-        let kin =
-            logged.names().map(Subject::Tx).chain(coins).flat_map(|subject| catalog.find(subject));
+        let kin = logged
+            .names()
+            .map(Subject::Tx)
+            .chain(coins)
+            .flat_map(|subject| catalog.candidates(subject));
         let parked = kin.filter(|(_, entry)| entry.is_parked());
         for serial in BTreeSet::from_iter(parked.map(|(_, entry)| entry.serial)) {
             self.review(serial, reconciler, cx);
@@ -244,7 +247,7 @@ impl Calls {
         if cx.log.is_none() || catalog.stats().parked == 0 || !log(cx).may_judge() {
             return false;
         }
-        let found = subjects.flat_map(|subject| catalog.find(subject));
+        let found = subjects.flat_map(|subject| catalog.candidates(subject));
         let fired = found.filter(|(_, it)| it.was_armed && it.is_of_group && it.is_parked());
         let mut is_on_its_way = false;
         for (serial, slot) in BTreeSet::from_iter(fired.map(|(slot, entry)| (entry.serial, slot))) {
