@@ -8,24 +8,145 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-743 of 770 are fixed, and 13 are physical limits.
+743 of 888 are fixed, and 10 are physical limits.
 
 ## Open
 
-- A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses. ([Details](saturated-builder-does-not-recover.md))
-- After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
+- An old copy of the whole data directory passes for complete, and fires its old states. ([Details](old-data-directory-passes-for-complete.md))
+- A child that is sent again after its remembered parent was forgotten counts as a new call, and can end later records. ([Details](repeat-without-its-remembered-parent-is-a-new-call.md))
+- After over 64 bumps, the first ladder ends the latest if it is sent again. ([Details](resent-ladder-ends-its-bump-after-64.md))
+- Between a loss and its restore, a package that is sent again can end a new arming for good. Arm again after the restore. ([Details](resent-package-ends-an-arming-before-the-restore.md))
+- After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
+- A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
+- A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
+- An account can fill memory and disk with tombstones, and push out those of others. ([Details](account-fills-the-node-with-tombstones.md))
+- One account can publish a transaction that another was refused for its fee in the last ten minutes. ([Details](account-publishes-anothers-refused-transaction.md))
+- At a full relay, pins that the builders refuse can start another account's ladder on its top rung. ([Details](accounts-doomed-pins-raise-anothers-ladder.md))
+- One account's abandoned ladders can stop everybody's `sendrawtransaction`. ([Details](accounts-ended-records-stop-all-payments.md))
+- An account can fill the node's quota for armed records, by repeats with large witnesses. ([Details](armed-repeats-pass-an-accounts-quota.md))
+- At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
+- One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
+- Core Lightning shows `ferro-auth` to anyone with a read-only rune. Use `ferro-cookie`. ([Details](plugin-password-is-shown-to-readers.md))
+- A stranger's questions can push a builder's stamps ahead, which voids its receipts or lets old ones pass for new. ([Details](questions-push-a-builders-stamps-ahead.md))
+- One account's forgery can take the place of another's remembered parent. Send parent and child together. ([Details](refused-child-proves-a-forged-parent.md))
+- One account's padded copy of a pooled transaction has others' children of it refused as too large. ([Details](remembered-twin-makes-anothers-child-too-large.md))
+- An account can fill the node's quota for open records, by submitting its fired ladders again. ([Details](resent-firings-pass-an-accounts-quota.md))
+- An account can fill the disk with ladders whose first rung has confirmed. ([Details](settled-records-let-an-account-fill-the-disk.md))
+- A stranger can leave a pin at a relay that never reaches a builder, and so costs nothing. ([Details](small-number-parcel-is-a-free-pin.md))
+- An `abandonarmed` just as a timed close comes due frees its slot, although the close has been sent. Do not disarm a close near its locktime. ([Details](abandonarmed-frees-a-slot-whose-state-is-public.md))
+- Two accounts' ladders for one commitment outbid each other if their lists of parents differ. ([Details](accounts-bid-for-one-commitment.md))
+- After many bumps of a fired close, its slot accepts the next state while the old one is still offered. Never revoke a state that has fired. ([Details](bumps-free-a-fired-states-slot.md))
+- A member that is cut off from its group pays the top rung of a ladder that was abandoned meanwhile. ([Details](cut-off-member-pays-an-abandoned-ladder.md))
+- One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
+- An armed justice does not fire once the pooled parent of its fee coin has been evicted. Submit that parent yourself. ([Details](justice-sleeps-once-its-pooled-fee-coin-is-evicted.md))
+- A group without a leader does not outbid a ladder's rival until the deadline, so a cheap rival can confirm. ([Details](leaderless-ladder-loses-to-a-cheap-rival.md))
+- With ten or more builders, a rival at one builder keeps that builder's own package from all the others. Use a relay. ([Details](local-pin-silences-a-builders-own-package.md))
+- At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
+- A member that missed over 64 bumps of a payment offers that payment again with its child. ([Details](member-that-missed-many-bumps-offers-a-beaten-payment.md))
+- A superseded ladder that is sent again outbids the package that superseded it. ([Details](resent-ladder-outbids-its-own-bump.md))
+- In a group, a ladder that is sent again can pay for a rival that another ladder is about to pay for. ([Details](resent-ladder-pays-for-a-rival-again.md))
+- A restore fires the backup's timed closes, although their states may have been revoked since. ([Details](restore-publishes-a-revoked-state.md))
+- A restore can revive a disarmed record that was backed up before it was given its `funding`. ([Details](restore-revives-a-record-from-before-its-funding.md))
+- A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
+- A group that returns to take its stand-in's merge can fire a state that was revoked meanwhile. ([Details](returning-group-publishes-a-state-revoked-at-its-stand-in.md))
+- While a partner's revoked commitment is pooled, Core Lightning's own close gets no child, and can stay unconfirmed. ([Details](revoked-state-leaves-a-close-without-a-child.md))
+- A state that was broadcast before it was armed does not hold its slot. Never revoke a state that you have broadcast. ([Details](state-sent-before-its-arming-takes-no-slot.md))
+- Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
+- One account's large bumps can fill the node's quota for open records. ([Details](accounts-bumps-fill-the-nodes-quota.md))
+- One account's many bumps can keep another from being told of a rival. ([Details](account-hides-a-rival-from-another.md))
+- An account with the name and password of `wallet_auth` is taken in silence, and strands that wallet's records and slots. ([Details](account-takes-over-the-wallets-password.md))
+- A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
+- At a full relay, a saved parent cannot be spent if its remainder has a member under the minimum feerate. ([Details](cheap-member-hides-a-saved-parent.md))
+- A damaged node can refuse a slot's latest state, and fire the older one at `markcomplete`. Abandon the older state first. ([Details](damaged-node-refuses-the-latest-state.md))
+- A group whose data directories are all emptied says that it is healthy, and denies what it had saved. ([Details](emptied-group-passes-for-new.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
+- A full relay shows a saved payment's coin as unspent once only its child has been replaced. ([Details](full-relay-hides-a-payment-whose-child-lost.md))
+- A gateway with accounts and only the members' wallet password is healthy, although every account's call gets -28. ([Details](gateway-is-ok-while-no-account-can-call.md))
+- Key files that were copied before the first payment hide a later loss of the disk. ([Details](key-files-from-the-install-hide-a-loss.md))
+- At a gateway, a delayed call can bring back a package's earlier deadline and label. ([Details](late-call-undoes-a-packages-deadline.md))
+- After a wipe, one account's watch makes `listspends` accept another's old cursor, and miss its spends. Watch everything again after a loss. ([Details](one-accounts-watch-validates-anothers-lost-cursor.md))
 - A relay that is paused while it starts, and waits for a silent builder, can answer from its old tip when it wakes. Restart a node that was suspended before it was ready. ([Details](pause-during-a-start-goes-unnoticed.md))
+- `ferro-status` counts penalties that the node has lost, and the plugin cannot arm them again. ([Details](plugin-status-counts-lost-penalties.md))
+- `ferro-status` hides the builders' refusal of a close's child once Core Lightning has sent both again. ([Details](plugin-status-hides-a-pinned-child.md))
+- The Electrum server's `/health?private` is 200 while its account's quota is full. ([Details](private-health-ignores-its-accounts-quota.md))
+- After a reorganization of three or more full blocks, `conflicted` can lack its rival and give the wrong height. ([Details](reorganization-of-full-blocks-hides-the-rival.md))
 - If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
+- Restoring an old backup marks a node complete, so it denies what it acknowledged later. Have wallets send everything again. ([Details](restore-of-an-older-backup-says-complete.md))
+- Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
+- After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
+- Among very many records, a slot can refuse its next state for an unrelated payment. ([Details](unrelated-record-freezes-a-slot.md))
+- A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
+- Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
+- An armed claim can fire while a rival of its evicted parent is pooled. ([Details](armed-claim-fires-beside-its-parents-rival.md))
+- An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
+- Stopping Core Lightning can leave its last penalties unarmed. ([Details](clean-stop-leaves-a-penalty-unarmed.md))
+- A relay that starts with its upstream can lack much of the builders' pool for minutes. ([Details](fed-relay-misses-what-its-upstream-syncs.md))
+- A timed close that was armed before its funding existed does not stop a second one without a slot. Use slots. ([Details](first-state-escapes-the-check-of-timed-spends.md))
+- What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
+- While a group's leader lacks a block that its gateway has shown, every `submitladder` gets -20, but the gateway's `/health` is 200. The members still send the ladder to the builders, so repeat the call. ([Details](gateway-is-healthy-while-its-leader-is-behind.md))
+- While a group cannot commit, Core Lightning's close gets no child. ([Details](group-in-doubt-leaves-a-close-without-a-child.md))
+- A justice can be 15 s late in the block that buries millions of other armed states. ([Details](justice-waits-for-the-burial-of-other-channels.md))
+- With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
+- An early close that got -20 at a gateway can still be sent after the next state was armed. Never revoke a state that you have submitted. ([Details](late-close-publishes-a-state-that-its-slot-has-ended.md))
+- A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
+- A busy node can take answers about a block out of order, and ban an honest builder for ten minutes. ([Details](link-thread-reorders-a-lane.md))
+- The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
+- A builder whose line loses packets at random takes only a few hundred payments a second. ([Details](lossy-line-starves-a-builder.md))
+- One greeting from a member of an old release stops timed closes and accounts until it returns upgraded. ([Details](one-old-greeting-stops-slots-and-accounts.md))
+- While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
+- A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
+- A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
+- A ladder whose fee coin was lately refused for its fee goes on climbing after its commitment has confirmed. ([Details](remembered-parent-changes-a-ladders-goal.md))
+- Arming again without `funding` takes a record out of its channel, so `abandonarmed` misses it. Always pass `funding`. ([Details](repeat-takes-a-record-out-of-its-channel.md))
+- A restore can offer a state that had fired, beside a higher one of its slot. ([Details](restore-brings-back-a-fired-lower-state.md))
+- A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses. ([Details](saturated-builder-does-not-recover.md))
+- On a full disk, armings in new slots use up the reserve for bumps and abandonments. ([Details](slots-use-up-the-reserve-for-bumps.md))
+- After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
+- Relays do not see a pooled spend that has a small number in a signature script until it confirms. ([Details](small-number-spend-is-hidden-from-relays.md))
+- Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
+- With 900,000 armed channels, a timed close can be 20 s late after a restart or a reorganization. ([Details](timed-close-waits-for-a-walk-over-all-channels.md))
+- Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
+- Among tens of thousands of parked calls, a few are never adopted. Repeat each call that got -20. ([Details](unrelated-record-voids-a-parked-close.md))
+- One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again. ([Details](lost-bump-leaves-nothing-offered.md))
+- One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
+- An account that reaches its own quota sets off the alert for a failing disk. ([Details](accounts-quota-pages-for-the-disk.md))
+- In a slow group, two bumps in one batch can leave the label and deadline from before the batch. ([Details](batch-in-a-slow-group-keeps-an-old-label.md))
+- `listatrisk` can give a `feerate` of null. ([Details](dormant-record-is-listed-without-a-feerate.md))
+- Electrum's `testmempoolaccept` can allow two transactions that meet only in the pool, and exclude each other. ([Details](dry-run-judges-relatives-apart.md))
+- Electrum's `testmempoolaccept` refuses a sound parent for its child's fault. ([Details](electrum-dry-run-refuses-a-sound-parent.md))
+- While a restarted builder refills its pool, Electrum's `estimatefee` gives an error where it should give -1. ([Details](electrum-estimate-is-an-error.md))
+- After very many bumps, `--merge` of an old backup can revive a package that they had replaced. Merge only recent backups. ([Details](forgotten-package-comes-back.md))
+- A gateway's `--check` passes an account's password, which it cannot use. ([Details](gateways-check-passes-an-accounts-password.md))
+- A group's members can disagree on an account's `fees_sat` until they restart. ([Details](members-disagree-on-fees-paid.md))
+- While any open record has missed its deadline, `FerroAtRisk` cannot fire. ([Details](missed-deadline-silences-the-alert-for-risks.md))
+- Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
+- After a clock was fast, two backups of one store can be refused as disputed. ([Details](two-backups-of-one-store-are-disputed.md))
+- The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
+- A member that was down during its group's upgrade can stop until it is upgraded too. ([Details](member-that-missed-the-upgrade-stops.md))
+- Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
+- An account that has bumped thousands of closes can be refused payments for 144 blocks. Use `submitpackage`. ([Details](account-cannot-pay-for-144-blocks-after-its-bumps.md))
+- A package that bumps a ladder without a label loses its deadline. ([Details](bump-drops-an-unlabelled-ladders-deadline.md))
+- An accounts' file that changes several times a second is not applied until it rests. ([Details](busy-accounts-file-is-never-applied.md))
+- After exactly 64 bumps, one with a new fee coin can lose its label and deadline. ([Details](busy-channel-loses-its-label.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
-- While a group's leader lacks a block that its gateway has shown, every `submitladder` gets -20, but the gateway's `/health` is 200. The members still send the ladder to the builders, so repeat the call. ([Details](gateway-is-healthy-while-its-leader-is-behind.md))
-- A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
+- An accounts' file that becomes empty shuts every account out, with no warning. ([Details](emptied-accounts-file-shuts-out-everyone.md))
+- A relay can lack its upstream's own package for two minutes, if that upstream changes its feed just then. ([Details](follower-misses-its-upstreams-own-package.md))
+- The guide's `node.toml` does not start under the sample service. Add `datadir` and `key_file` from `deploy/node.toml`. ([Details](guides-settings-do-not-start-under-the-service.md))
+- Thousands of idle `/events` streams can make every account's events over ten seconds late. ([Details](idle-streams-delay-every-accounts-events.md))
+- A ladder that gets its label while it is at risk gets no event for that. ([Details](ladder-labelled-late-gets-no-warning.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
+- A relay keeps an upstream that withholds everything and claims a high floor, so its pool trails by up to 3.5 s. ([Details](one-high-floor-excuses-a-withholding-upstream.md))
+- The plugin can send a child before its parent, so that it is refused. ([Details](plugin-reorders-broadcasts.md))
+- Gossip can split a package whose child outbids its conflicts only with a relative's fee, and builders then refuse that child. Let each child pay for its own conflicts. ([Details](relays-split-a-package.md))
+- A kill between a climb and its write brings back the lower rung, until the ladder meets its rival again. ([Details](rung-is-lost-on-a-sound-disk.md))
+- Without a courier or carriers, a stranger's child can stop a payment's gossip. ([Details](small-number-child-stops-its-parents-gossip.md))
+- Thousands of payments during a splice make the plugin's penalties and closes seconds late. ([Details](splice-makes-arming-quadratic.md))
+- A node that has heard no builder since its start cannot be backed up. ([Details](waiting-node-cannot-be-backed-up.md))
 
 ## All
 
@@ -72,6 +193,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
 | [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | fixed |
+| [old-data-directory-passes-for-complete](old-data-directory-passes-for-complete.md) | 1 | lost data | **open** |
 | [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | fixed |
 | [old-tombstone-ends-a-later-arming](old-tombstone-ends-a-later-arming.md) | 1 | lost data | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
@@ -93,9 +215,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeat-of-a-ladder-ends-its-bump](repeat-of-a-ladder-ends-its-bump.md) | 1 | lost data | fixed |
 | [repeat-of-a-payment-ends-a-fired-justice](repeat-of-a-payment-ends-a-fired-justice.md) | 1 | lost data | fixed |
 | [repeat-overwrites-the-lighter-witness](repeat-overwrites-the-lighter-witness.md) | 1 | lost data | fixed |
+| [repeat-without-its-remembered-parent-is-a-new-call](repeat-without-its-remembered-parent-is-a-new-call.md) | 1 | lost data | **open** |
 | [repeated-payment-ends-an-armed-sweep](repeated-payment-ends-an-armed-sweep.md) | 1 | lost data | fixed |
 | [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) | 1 | lost data | fixed |
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
+| [resent-ladder-ends-its-bump-after-64](resent-ladder-ends-its-bump-after-64.md) | 1 | lost data | **open** |
+| [resent-package-ends-an-arming-before-the-restore](resent-package-ends-an-arming-before-the-restore.md) | 1 | lost data | **open** |
+| [restart-forgets-that-calls-settle-a-merge](restart-forgets-that-calls-settle-a-merge.md) | 1 | lost data | **open** |
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
 | [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | fixed |
 | [restored-abandoned-copy-ends-a-later-arming](restored-abandoned-copy-ends-a-later-arming.md) | 1 | lost data | fixed |
@@ -108,8 +234,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [second-restore-misses-the-fork](second-restore-misses-the-fork.md) | 1 | lost data | fixed |
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
+| [slow-clock-reverses-a-stand-ins-merge](slow-clock-reverses-a-stand-ins-merge.md) | 1 | lost data | **open** |
 | [sole-survivor-never-fires-its-last-arming](sole-survivor-never-fires-its-last-arming.md) | 1 | lost data | fixed |
 | [split-brings-an-armed-deadline-forward](split-brings-an-armed-deadline-forward.md) | 1 | lost data | fixed |
+| [steady-fast-clock-outranks-a-stand-in](steady-fast-clock-outranks-a-stand-in.md) | 1 | lost data | **open** |
 | [stranger-ends-anothers-claim](stranger-ends-anothers-claim.md) | 1 | lost data, security | fixed |
 | [trailing-leader-takes-the-state-after-a-public-one](trailing-leader-takes-the-state-after-a-public-one.md) | 1 | lost data, wrong answer | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
@@ -117,16 +245,23 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unrelated-damage-revives-a-disarmed-record](unrelated-damage-revives-a-disarmed-record.md) | 1 | lost data | fixed |
 | [unstamped-backup-outranks-a-later-one](unstamped-backup-outranks-a-later-one.md) | 1 | lost data, broken promise | fixed |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
+| [account-fills-the-node-with-tombstones](account-fills-the-node-with-tombstones.md) | 1 | security | **open** |
+| [account-publishes-anothers-refused-transaction](account-publishes-anothers-refused-transaction.md) | 1 | security | **open** |
+| [accounts-doomed-pins-raise-anothers-ladder](accounts-doomed-pins-raise-anothers-ladder.md) | 1 | security | **open** |
+| [accounts-ended-records-stop-all-payments](accounts-ended-records-stop-all-payments.md) | 1 | security | **open** |
+| [armed-repeats-pass-an-accounts-quota](armed-repeats-pass-an-accounts-quota.md) | 1 | security | **open** |
 | [batches-of-help-hold-up-a-rescue](batches-of-help-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
 | [batches-of-middling-answers-exhaust-memory](batches-of-middling-answers-exhaust-memory.md) | 1 | security, crash or hang | fixed |
 | [batches-of-reads-hold-up-a-rescue](batches-of-reads-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
 | [builder-names-a-rung](builder-names-a-rung.md) | 1 | security | fixed |
 | [bystander-makes-ladders-fight](bystander-makes-ladders-fight.md) | 1 | security, broken promise | fixed |
+| [dead-records-take-a-waiting-ladder-from-the-builders](dead-records-take-a-waiting-ladder-from-the-builders.md) | 1 | security | **open** |
 | [displaced-payment-is-not-offered-again](displaced-payment-is-not-offered-again.md) | 1 | broken promise, security | fixed |
 | [empty-batch-stops-a-builder](empty-batch-stops-a-builder.md) | 1 | crash or hang, security | fixed |
 | [events-take-gigabytes](events-take-gigabytes.md) | 1 | crash or hang, security | fixed |
 | [forged-witness-enters-after-a-drain](forged-witness-enters-after-a-drain.md) | 1 | security, broken promise | fixed |
 | [heavy-twin-replaces-a-remembered-parent](heavy-twin-replaces-a-remembered-parent.md) | 1 | security | fixed |
+| [locked-parent-fires-anothers-armed-claim](locked-parent-fires-anothers-armed-claim.md) | 1 | security | **open** |
 | [long-argument-stalls-a-gateway](long-argument-stalls-a-gateway.md) | 1 | security, crash or hang | fixed |
 | [long-ids-exhaust-memory](long-ids-exhaust-memory.md) | 1 | security, crash or hang | fixed |
 | [many-listings-exhaust-memory](many-listings-exhaust-memory.md) | 1 | security, crash or hang | fixed |
@@ -134,13 +269,20 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-free-call-reads-every-strangers-record](one-free-call-reads-every-strangers-record.md) | 1 | security, crash or hang | fixed |
 | [one-host-takes-every-outbound-slot](one-host-takes-every-outbound-slot.md) | 1 | security | fixed |
 | [one-report-sets-the-price](one-report-sets-the-price.md) | 1 | wrong answer, security | fixed |
+| [plugin-password-is-shown-to-readers](plugin-password-is-shown-to-readers.md) | 1 | security | **open** |
+| [questions-push-a-builders-stamps-ahead](questions-push-a-builders-stamps-ahead.md) | 1 | security | **open** |
 | [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |
+| [refused-child-proves-a-forged-parent](refused-child-proves-a-forged-parent.md) | 1 | security | **open** |
+| [remembered-twin-makes-anothers-child-too-large](remembered-twin-makes-anothers-child-too-large.md) | 1 | security | **open** |
 | [repeat-resets-a-lone-builders-limit](repeat-resets-a-lone-builders-limit.md) | 1 | security | fixed |
 | [replaced-waiting-payment-stays-in-view](replaced-waiting-payment-stays-in-view.md) | 1 | wrong answer, security | fixed |
 | [replaced-waiting-record-still-pins](replaced-waiting-record-still-pins.md) | 1 | security, broken promise | fixed |
+| [resent-firings-pass-an-accounts-quota](resent-firings-pass-an-accounts-quota.md) | 1 | security | **open** |
 | [rungs-readable-by-all](rungs-readable-by-all.md) | 1 | security | fixed |
 | [second-rival-is-never-told](second-rival-is-never-told.md) | 1 | security, broken promise | fixed |
+| [settled-records-let-an-account-fill-the-disk](settled-records-let-an-account-fill-the-disk.md) | 1 | security | **open** |
 | [short-batches-swell-a-hundredfold](short-batches-swell-a-hundredfold.md) | 1 | security, crash or hang | fixed |
+| [small-number-parcel-is-a-free-pin](small-number-parcel-is-a-free-pin.md) | 1 | security | **open** |
 | [spends-of-a-waiting-record-hang-the-node](spends-of-a-waiting-record-hang-the-node.md) | 1 | security, crash or hang | fixed |
 | [stranger-holds-a-node-back](stranger-holds-a-node-back.md) | 1 | crash or hang, security | fixed |
 | [strangers-shut-out-an-electrum-broadcast](strangers-shut-out-an-electrum-broadcast.md) | 1 | security | fixed |
@@ -204,6 +346,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-call-hangs-the-node](one-call-hangs-the-node.md) | 1 | crash or hang | fixed |
 | [packages-are-taken-for-watches](packages-are-taken-for-watches.md) | 1 | crash or hang | fixed |
 | [reorganization-never-ends](reorganization-never-ends.md) | 1 | crash or hang, broken promise | fixed |
+| [abandonarmed-frees-a-slot-whose-state-is-public](abandonarmed-frees-a-slot-whose-state-is-public.md) | 1 | broken promise | **open** |
+| [accounts-bid-for-one-commitment](accounts-bid-for-one-commitment.md) | 1 | broken promise | **open** |
 | [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | fixed |
 | [armed-ladders-bid-against-each-other](armed-ladders-bid-against-each-other.md) | 1 | broken promise | fixed |
 | [backfilling-node-blinds-a-lightning-node](backfilling-node-blinds-a-lightning-node.md) | 1 | broken promise | fixed |
@@ -211,6 +355,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [batchs-bump-misses-its-own-arming](batchs-bump-misses-its-own-arming.md) | 1 | broken promise | fixed |
 | [bump-through-another-gateway-misses-the-arming](bump-through-another-gateway-misses-the-arming.md) | 1 | broken promise | fixed |
 | [bump-with-the-parent-fires-an-armed-ladder](bump-with-the-parent-fires-an-armed-ladder.md) | 1 | broken promise | fixed |
+| [bumps-free-a-fired-states-slot](bumps-free-a-fired-states-slot.md) | 1 | broken promise | **open** |
 | [cheap-ladder-makes-ladders-fight](cheap-ladder-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [cheap-rival-of-a-side-member-tops-a-ladder](cheap-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [cheap-side-member-sends-a-ladder-to-the-top](cheap-side-member-sends-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
@@ -218,6 +363,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | fixed |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | fixed |
 | [cut-brings-an-armed-deadline-forward](cut-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
+| [cut-off-member-pays-an-abandoned-ladder](cut-off-member-pays-an-abandoned-ladder.md) | 1 | broken promise | **open** |
+| [damage-sends-what-had-ended](damage-sends-what-had-ended.md) | 1 | broken promise | **open** |
 | [deadline-falls-within-a-parents-delay](deadline-falls-within-a-parents-delay.md) | 1 | broken promise | fixed |
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | fixed |
 | [disarmed-ladder-fires-between-two-restores](disarmed-ladder-fires-between-two-restores.md) | 1 | broken promise | fixed |
@@ -233,6 +380,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [full-disk-keeps-an-armed-ladder-from-firing](full-disk-keeps-an-armed-ladder-from-firing.md) | 1 | broken promise | fixed |
 | [full-relay-makes-each-ladder-outbid-the-last](full-relay-makes-each-ladder-outbid-the-last.md) | 1 | broken promise | fixed |
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
+| [justice-sleeps-once-its-pooled-fee-coin-is-evicted](justice-sleeps-once-its-pooled-fee-coin-is-evicted.md) | 1 | broken promise | **open** |
 | [justices-bid-against-each-other](justices-bid-against-each-other.md) | 1 | broken promise | fixed |
 | [ladder-climbs-for-a-confirmed-commitment](ladder-climbs-for-a-confirmed-commitment.md) | 1 | broken promise | fixed |
 | [ladder-outbids-its-lost-bump](ladder-outbids-its-lost-bump.md) | 1 | broken promise | fixed |
@@ -244,19 +392,32 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [late-follower-raises-a-ladder](late-follower-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [later-backup-leaves-a-superseded-payment-live](later-backup-leaves-a-superseded-payment-live.md) | 1 | broken promise | fixed |
 | [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |
+| [leaderless-ladder-loses-to-a-cheap-rival](leaderless-ladder-loses-to-a-cheap-rival.md) | 1 | broken promise | **open** |
 | [leaderless-member-raises-a-parked-ladder](leaderless-member-raises-a-parked-ladder.md) | 1 | broken promise | fixed |
 | [leaders-ladder-outbids-a-followers-parked-bump](leaders-ladder-outbids-a-followers-parked-bump.md) | 1 | broken promise | fixed |
+| [local-pin-silences-a-builders-own-package](local-pin-silences-a-builders-own-package.md) | 1 | broken promise | **open** |
+| [lone-node-cannot-settle-an-abandonment](lone-node-cannot-settle-an-abandonment.md) | 1 | broken promise | **open** |
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
+| [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | **open** |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
+| [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | **open** |
+| [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | **open** |
+| [restore-publishes-a-revoked-state](restore-publishes-a-revoked-state.md) | 1 | broken promise | **open** |
+| [restore-revives-a-record-from-before-its-funding](restore-revives-a-record-from-before-its-funding.md) | 1 | broken promise | **open** |
+| [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | **open** |
+| [returning-group-publishes-a-state-revoked-at-its-stand-in](returning-group-publishes-a-state-revoked-at-its-stand-in.md) | 1 | broken promise | **open** |
 | [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
+| [revoked-state-leaves-a-close-without-a-child](revoked-state-leaves-a-close-without-a-child.md) | 1 | broken promise | **open** |
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
+| [state-sent-before-its-arming-takes-no-slot](state-sent-before-its-arming-takes-no-slot.md) | 1 | broken promise | **open** |
 | [stuck-payments-shut-out-a-justice](stuck-payments-shut-out-a-justice.md) | 1 | broken promise | fixed |
+| [unrelated-damage-stops-intact-ladders-and-closes](unrelated-damage-stops-intact-ladders-and-closes.md) | 1 | broken promise | **open** |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [arming-a-saved-package-ends-a-later-ladder](arming-a-saved-package-ends-a-later-ladder.md) | 2 | lost data | fixed |
@@ -272,6 +433,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
 | [stale-group-log-undoes-abandonments](stale-group-log-undoes-abandonments.md) | 2 | lost data | fixed |
 | [two-bad-disks-vouch-for-each-other](two-bad-disks-vouch-for-each-other.md) | 2 | lost data | fixed |
+| [accounts-bumps-fill-the-nodes-quota](accounts-bumps-fill-the-nodes-quota.md) | 2 | security | **open** |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
 | [calls-without-a-turn-hold-up-a-rescue](calls-without-a-turn-hold-up-a-rescue.md) | 2 | security, broken promise | fixed |
 | [crowds-in-turn-pass-a-cap-on-memory](crowds-in-turn-pass-a-cap-on-memory.md) | 2 | security, crash or hang | fixed |
@@ -292,6 +454,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [strangers-fill-a-gateways-lane-for-reads](strangers-fill-a-gateways-lane-for-reads.md) | 2 | security, broken promise | fixed |
 | [wallet-password-reads-unshown-rungs](wallet-password-reads-unshown-rungs.md) | 2 | security | fixed |
 | [abandonment-at-one-node-is-undone](abandonment-at-one-node-is-undone.md) | 2 | wrong answer, broken promise | fixed |
+| [account-hides-a-rival-from-another](account-hides-a-rival-from-another.md) | 2 | wrong answer | **open** |
+| [account-takes-over-the-wallets-password](account-takes-over-the-wallets-password.md) | 2 | wrong answer | **open** |
 | [arming-refuses-what-a-block-would-cure](arming-refuses-what-a-block-would-cure.md) | 2 | wrong answer | fixed |
 | [batch-is-not-in-order](batch-is-not-in-order.md) | 2 | wrong answer | fixed |
 | [bump-in-doubt-takes-half-effect](bump-in-doubt-takes-half-effect.md) | 2 | wrong answer | fixed |
@@ -300,6 +464,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [bumped-payment-comes-back](bumped-payment-comes-back.md) | 2 | wrong answer | fixed |
 | [buried-record-keeps-a-group-from-forming](buried-record-keeps-a-group-from-forming.md) | 2 | wrong answer, crash or hang | fixed |
 | [cheap-child-keeps-its-bump-out-of-view](cheap-child-keeps-its-bump-out-of-view.md) | 2 | wrong answer | fixed |
+| [cheap-justice-is-not-at-risk](cheap-justice-is-not-at-risk.md) | 2 | wrong answer | **open** |
+| [cheap-member-hides-a-saved-parent](cheap-member-hides-a-saved-parent.md) | 2 | wrong answer | **open** |
 | [cheaper-bump-passes-after-a-start](cheaper-bump-passes-after-a-start.md) | 2 | wrong answer | fixed |
 | [child-is-judged-without-its-uncles](child-is-judged-without-its-uncles.md) | 2 | wrong answer | fixed |
 | [child-of-a-just-evicted-parent-is-refused](child-of-a-just-evicted-parent-is-refused.md) | 2 | wrong answer | fixed |
@@ -314,6 +480,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [contested-record-hides-a-beaten-parent](contested-record-hides-a-beaten-parent.md) | 2 | wrong answer | fixed |
 | [cut-off-builder-gives-final-refusals](cut-off-builder-gives-final-refusals.md) | 2 | wrong answer | fixed |
 | [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | fixed |
+| [damaged-node-refuses-the-latest-state](damaged-node-refuses-the-latest-state.md) | 2 | wrong answer | **open** |
 | [dashboard-denies-receipts](dashboard-denies-receipts.md) | 2 | wrong answer | fixed |
 | [dashboard-hides-armed-records](dashboard-hides-armed-records.md) | 2 | wrong answer | fixed |
 | [dead-builder-shows-a-beaten-payment](dead-builder-shows-a-beaten-payment.md) | 2 | wrong answer | fixed |
@@ -324,13 +491,17 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
 | [early-close-frees-its-slot](early-close-frees-its-slot.md) | 2 | wrong answer | fixed |
 | [electrum-denies-a-broadcast-in-doubt](electrum-denies-a-broadcast-in-doubt.md) | 2 | wrong answer | fixed |
+| [emptied-group-passes-for-new](emptied-group-passes-for-new.md) | 2 | wrong answer | **open** |
 | [estimate-paid-by-weight-is-refused](estimate-paid-by-weight-is-refused.md) | 2 | wrong answer | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
+| [first-refusal-skips-the-minimum](first-refusal-skips-the-minimum.md) | 2 | wrong answer | **open** |
+| [follower-calls-its-own-rung-a-rival](follower-calls-its-own-rung-a-rival.md) | 2 | wrong answer | **open** |
 | [forming-a-group-clears-a-loss](forming-a-group-clears-a-loss.md) | 2 | wrong answer | fixed |
 | [full-armed-quota-raises-no-alarm](full-armed-quota-raises-no-alarm.md) | 2 | wrong answer | fixed |
 | [full-group-takes-a-short-bump](full-group-takes-a-short-bump.md) | 2 | wrong answer | fixed |
 | [full-node-revives-packages-in-events](full-node-revives-packages-in-events.md) | 2 | wrong answer | fixed |
 | [full-relay-forgets-an-unanswered-payment](full-relay-forgets-an-unanswered-payment.md) | 2 | wrong answer | fixed |
+| [full-relay-hides-a-payment-whose-child-lost](full-relay-hides-a-payment-whose-child-lost.md) | 2 | wrong answer | **open** |
 | [full-relay-quotes-a-bump-too-low](full-relay-quotes-a-bump-too-low.md) | 2 | wrong answer | fixed |
 | [full-relay-shows-an-evicted-sibling](full-relay-shows-an-evicted-sibling.md) | 2 | wrong answer | fixed |
 | [full-relay-shows-what-the-builders-have-replaced](full-relay-shows-what-the-builders-have-replaced.md) | 2 | wrong answer | fixed |
@@ -342,6 +513,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-ends-on-a-late-members-event](gateway-ends-on-a-late-members-event.md) | 2 | wrong answer | fixed |
 | [gateway-forgets-a-parent-with-dust](gateway-forgets-a-parent-with-dust.md) | 2 | wrong answer | fixed |
 | [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | fixed |
+| [gateway-is-ok-while-no-account-can-call](gateway-is-ok-while-no-account-can-call.md) | 2 | wrong answer | **open** |
 | [gateway-keeps-an-unheard-members-last-word](gateway-keeps-an-unheard-members-last-word.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [group-refuses-what-its-test-allows](group-refuses-what-its-test-allows.md) | 2 | wrong answer | fixed |
@@ -351,9 +523,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [hearsay-is-forgotten](hearsay-is-forgotten.md) | 2 | wrong answer | fixed |
 | [hung-disk-is-healthy](hung-disk-is-healthy.md) | 2 | wrong answer | fixed |
 | [island-makes-a-status-sure](island-makes-a-status-sure.md) | 2 | wrong answer | fixed |
+| [key-files-from-the-install-hide-a-loss](key-files-from-the-install-hide-a-loss.md) | 2 | wrong answer | **open** |
 | [known-bump-supersedes-nothing-in-a-restore](known-bump-supersedes-nothing-in-a-restore.md) | 2 | wrong answer | fixed |
 | [lack-of-descriptors-passes-for-damage](lack-of-descriptors-passes-for-damage.md) | 2 | wrong answer | fixed |
 | [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
+| [late-call-undoes-a-packages-deadline](late-call-undoes-a-packages-deadline.md) | 2 | wrong answer | **open** |
 | [late-leaders-repeat-confirms-the-wrong-rung](late-leaders-repeat-confirms-the-wrong-rung.md) | 2 | wrong answer | fixed |
 | [ldk-example-skips-blocks](ldk-example-skips-blocks.md) | 2 | wrong answer | fixed |
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
@@ -364,17 +538,22 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [near-node-that-refused-answers-first](near-node-that-refused-answers-first.md) | 2 | wrong answer | fixed |
 | [node-on-an-island-hides-a-rival](node-on-an-island-hides-a-rival.md) | 2 | wrong answer | fixed |
 | [node-that-lacks-a-rival-overrules-a-refusal](node-that-lacks-a-rival-overrules-a-refusal.md) | 2 | wrong answer | fixed |
+| [one-accounts-watch-validates-anothers-lost-cursor](one-accounts-watch-validates-anothers-lost-cursor.md) | 2 | wrong answer | **open** |
 | [outage-shortens-a-ladders-hold](outage-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |
 | [paging-skips-across-nodes](paging-skips-across-nodes.md) | 2 | wrong answer | fixed |
 | [parked-bump-need-not-pay-for-its-relay](parked-bump-need-not-pay-for-its-relay.md) | 2 | wrong answer | fixed |
 | [parked-repeat-need-not-pay](parked-repeat-need-not-pay.md) | 2 | wrong answer | fixed |
+| [pause-during-a-start-goes-unnoticed](pause-during-a-start-goes-unnoticed.md) | 2 | wrong answer | **open** |
 | [paused-gateway-forgets-hearsay](paused-gateway-forgets-hearsay.md) | 2 | wrong answer | fixed |
 | [peerless-node-overrules-a-status](peerless-node-overrules-a-status.md) | 2 | wrong answer | fixed |
 | [peerless-node-wins-a-read-by-finding](peerless-node-wins-a-read-by-finding.md) | 2 | wrong answer | fixed |
+| [plugin-status-counts-lost-penalties](plugin-status-counts-lost-penalties.md) | 2 | wrong answer | **open** |
+| [plugin-status-hides-a-pinned-child](plugin-status-hides-a-pinned-child.md) | 2 | wrong answer | **open** |
 | [pool-is-read-while-it-refills](pool-is-read-while-it-refills.md) | 2 | wrong answer | fixed |
 | [pool-that-refused-a-payment-is-read](pool-that-refused-a-payment-is-read.md) | 2 | wrong answer | fixed |
 | [pooled-parent-is-reported-as-refused](pooled-parent-is-reported-as-refused.md) | 2 | wrong answer | fixed |
+| [private-health-ignores-its-accounts-quota](private-health-ignores-its-accounts-quota.md) | 2 | wrong answer | **open** |
 | [proxys-timeout-passes-for-nothing-saved](proxys-timeout-passes-for-nothing-saved.md) | 2 | wrong answer | fixed |
 | [quote-counts-a-sibling-that-the-bump-loses](quote-counts-a-sibling-that-the-bump-loses.md) | 2 | wrong answer | fixed |
 | [record-that-a-follower-fired-stays-armed](record-that-a-follower-fired-stays-armed.md) | 2 | wrong answer | fixed |
@@ -382,12 +561,16 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [refused-payment-is-denied](refused-payment-is-denied.md) | 2 | wrong answer | fixed |
 | [relay-ignores-how-far-ahead-the-builders-are](relay-ignores-how-far-ahead-the-builders-are.md) | 2 | wrong answer | fixed |
 | [remainder-takes-its-ancestor-s-receipt](remainder-takes-its-ancestor-s-receipt.md) | 2 | wrong answer | fixed |
+| [reorganization-of-full-blocks-hides-the-rival](reorganization-of-full-blocks-hides-the-rival.md) | 2 | wrong answer | **open** |
+| [repeat-outlasts-its-first-calls-end](repeat-outlasts-its-first-calls-end.md) | 2 | wrong answer | **open** |
 | [repeat-revives-a-superseded-ladder](repeat-revives-a-superseded-ladder.md) | 2 | wrong answer | fixed |
 | [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | fixed |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-builder-prices-an-empty-pool](restarted-builder-prices-an-empty-pool.md) | 2 | wrong answer | fixed |
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
 | [restore-gives-up-on-a-silent-member](restore-gives-up-on-a-silent-member.md) | 2 | wrong answer | fixed |
+| [restore-leaves-a-carried-parent](restore-leaves-a-carried-parent.md) | 2 | wrong answer | **open** |
+| [restore-of-an-older-backup-says-complete](restore-of-an-older-backup-says-complete.md) | 2 | wrong answer | **open** |
 | [restore-revives-an-abandoned-remainder](restore-revives-an-abandoned-remainder.md) | 2 | wrong answer | fixed |
 | [resumegroup-denies-commits](resumegroup-denies-commits.md) | 2 | wrong answer | fixed |
 | [retried-refusal-reorders-a-batch](retried-refusal-reorders-a-batch.md) | 2 | wrong answer | fixed |
@@ -396,6 +579,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rival-makes-an-abandoned-parent-beaten](rival-makes-an-abandoned-parent-beaten.md) | 2 | wrong answer | fixed |
 | [rival-of-one-member-hides-another](rival-of-one-member-hides-another.md) | 2 | wrong answer | fixed |
 | [salvage-revives-a-refused-payment](salvage-revives-a-refused-payment.md) | 2 | wrong answer | fixed |
+| [second-builder-prices-its-empty-pool](second-builder-prices-its-empty-pool.md) | 2 | wrong answer | **open** |
 | [short-bump-is-judged-by-a-node-that-lacks-its-package](short-bump-is-judged-by-a-node-that-lacks-its-package.md) | 2 | wrong answer | fixed |
 | [snapshot-forgets-what-blocks-cost](snapshot-forgets-what-blocks-cost.md) | 2 | wrong answer | fixed |
 | [snapshot-hides-an-outputs-spender](snapshot-hides-an-outputs-spender.md) | 2 | wrong answer | fixed |
@@ -408,11 +592,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [status-misses-a-newer-armed-record](status-misses-a-newer-armed-record.md) | 2 | wrong answer | fixed |
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | fixed |
 | [superseded-armed-record-comes-back](superseded-armed-record-comes-back.md) | 2 | broken promise, wrong answer | fixed |
+| [suspended-builder-counts-as-swamped](suspended-builder-counts-as-swamped.md) | 2 | wrong answer | **open** |
 | [top-rung-lists-a-stale-deadline](top-rung-lists-a-stale-deadline.md) | 2 | wrong answer | fixed |
 | [tower-model-fails-a-seed](tower-model-fails-a-seed.md) | 2 | wrong answer | fixed |
 | [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | fixed |
 | [twins-differ-on-a-beaten-ancestor](twins-differ-on-a-beaten-ancestor.md) | 2 | wrong answer | fixed |
 | [unanswered-withdrawal-leaves-a-pin-standing](unanswered-withdrawal-leaves-a-pin-standing.md) | 2 | wrong answer | fixed |
+| [unrelated-record-freezes-a-slot](unrelated-record-freezes-a-slot.md) | 2 | wrong answer | **open** |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [unused-quota-of-zero-fails-health](unused-quota-of-zero-fails-health.md) | 2 | wrong answer | fixed |
 | [waiting-child-misses-its-ancestors-bump](waiting-child-misses-its-ancestors-bump.md) | 2 | wrong answer | fixed |
@@ -428,9 +614,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [damaged-pieces-are-found-one-at-a-time](damaged-pieces-are-found-one-at-a-time.md) | 2 | crash or hang | fixed |
 | [deleted-ledger-needs-a-restart](deleted-ledger-needs-a-restart.md) | 2 | crash or hang | fixed |
 | [emptied-index-file-stops-the-server](emptied-index-file-stops-the-server.md) | 2 | crash or hang | fixed |
+| [faulty-accounts-end-a-node-at-its-own-restart](faulty-accounts-end-a-node-at-its-own-restart.md) | 2 | crash or hang | **open** |
 | [first-dials-jam-a-builder](first-dials-jam-a-builder.md) | 2 | crash or hang, broken promise | fixed |
 | [former-leader-keeps-a-call-parked](former-leader-keeps-a-call-parked.md) | 2 | crash or hang | fixed |
 | [gateway-that-loses-only-the-leader-stops](gateway-that-loses-only-the-leader-stops.md) | 2 | crash or hang | fixed |
+| [group-without-logs-gets-no-leader](group-without-logs-gets-no-leader.md) | 2 | crash or hang | **open** |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
 | [leader-floods-a-member-with-one-append](leader-floods-a-member-with-one-append.md) | 2 | crash or hang | fixed |
 | [longest-log-on-a-full-disk-stops-the-group](longest-log-on-a-full-disk-stops-the-group.md) | 2 | crash or hang | fixed |
@@ -442,13 +630,17 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeated-pauses-hold-calls-for-ever](repeated-pauses-hold-calls-for-ever.md) | 2 | crash or hang | fixed |
 | [replies-take-gigabytes](replies-take-gigabytes.md) | 2 | crash or hang | fixed |
 | [self-restart-goes-wrong](self-restart-goes-wrong.md) | 2 | crash or hang | fixed |
+| [short-tcp-info-aborts-the-node](short-tcp-info-aborts-the-node.md) | 2 | crash or hang | **open** |
 | [spends-wait-for-blocks-that-nobody-has](spends-wait-for-blocks-that-nobody-has.md) | 2 | crash or hang, broken promise | fixed |
+| [stranded-relay-ignores-a-peer-with-every-block](stranded-relay-ignores-a-peer-with-every-block.md) | 2 | crash or hang | **open** |
 | [template-is-invalid-at-extremes](template-is-invalid-at-extremes.md) | 2 | crash or hang, broken promise | fixed |
 | [unread-templates-are-not-counted](unread-templates-are-not-counted.md) | 2 | crash or hang | fixed |
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [abandoned-dial-silences-a-lane](abandoned-dial-silences-a-lane.md) | 2 | broken promise | fixed |
 | [adopted-ladder-waits-behind-what-it-bumps](adopted-ladder-waits-behind-what-it-bumps.md) | 2 | broken promise | fixed |
+| [armed-claim-fires-beside-its-parents-rival](armed-claim-fires-beside-its-parents-rival.md) | 2 | broken promise | **open** |
 | [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | fixed |
+| [armed-record-gets-no-at-risk-event](armed-record-gets-no-at-risk-event.md) | 2 | broken promise | **open** |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
 | [batchs-earlier-ladder-outbids-its-bump](batchs-earlier-ladder-outbids-its-bump.md) | 2 | broken promise | fixed |
 | [block-readers-stop-the-electrum-index](block-readers-stop-the-electrum-index.md) | 2 | broken promise | fixed |
@@ -459,6 +651,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [carried-rescues-wait-at-a-starved-builder](carried-rescues-wait-at-a-starved-builder.md) | 2 | broken promise | fixed |
 | [carrier-drops-children-of-a-confirmed-member](carrier-drops-children-of-a-confirmed-member.md) | 2 | broken promise | fixed |
 | [childs-record-offers-a-beaten-payment](childs-record-offers-a-beaten-payment.md) | 2 | broken promise | fixed |
+| [clean-stop-leaves-a-penalty-unarmed](clean-stop-leaves-a-penalty-unarmed.md) | 2 | broken promise | **open** |
 | [confirmed-rescue-from-sendrawtransaction-is-forgotten](confirmed-rescue-from-sendrawtransaction-is-forgotten.md) | 2 | broken promise | fixed |
 | [courier-without-credit-falls-behind](courier-without-credit-falls-behind.md) | 2 | broken promise | fixed |
 | [cut-off-builder-raises-no-alert](cut-off-builder-raises-no-alert.md) | 2 | broken promise | fixed |
@@ -470,16 +663,21 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [electrum-retries-a-parent-for-four-seconds](electrum-retries-a-parent-for-four-seconds.md) | 2 | broken promise | fixed |
 | [evicted-courier-stays-away](evicted-courier-stays-away.md) | 2 | broken promise | fixed |
 | [fallen-floor-is-not-refilled](fallen-floor-is-not-refilled.md) | 2 | broken promise | fixed |
+| [fed-relay-misses-what-its-upstream-syncs](fed-relay-misses-what-its-upstream-syncs.md) | 2 | broken promise | **open** |
 | [few-receipts-alert-needs-a-courier](few-receipts-alert-needs-a-courier.md) | 2 | broken promise | fixed |
 | [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
+| [first-state-escapes-the-check-of-timed-spends](first-state-escapes-the-check-of-timed-spends.md) | 2 | broken promise | **open** |
 | [follower-pays-a-ladder-that-its-log-has-ended](follower-pays-a-ladder-that-its-log-has-ended.md) | 2 | broken promise | fixed |
 | [full-builders-make-rescues-late](full-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
 | [full-disk-of-the-first-judge-stops-acknowledgements](full-disk-of-the-first-judge-stops-acknowledgements.md) | 2 | broken promise | fixed |
+| [full-relay-forgets-what-it-took-in-a-cut](full-relay-forgets-what-it-took-in-a-cut.md) | 2 | broken promise | **open** |
 | [full-relays-ladder-climbs-over-its-own-change](full-relays-ladder-climbs-over-its-own-change.md) | 2 | broken promise | fixed |
 | [gateway-drops-the-events-of-an-election](gateway-drops-the-events-of-an-election.md) | 2 | broken promise | fixed |
+| [gateway-is-healthy-while-its-leader-is-behind](gateway-is-healthy-while-its-leader-is-behind.md) | 2 | broken promise | **open** |
 | [gateway-without-a-stream-is-silent](gateway-without-a-stream-is-silent.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
+| [group-in-doubt-leaves-a-close-without-a-child](group-in-doubt-leaves-a-close-without-a-child.md) | 2 | broken promise | **open** |
 | [held-ladder-is-spared-for-a-local-rule](held-ladder-is-spared-for-a-local-rule.md) | 2 | broken promise | fixed |
 | [honest-nodes-swell-a-flood](honest-nodes-swell-a-flood.md) | 2 | broken promise | fixed |
 | [idle-connections-keep-a-rescue-out](idle-connections-keep-a-rescue-out.md) | 2 | broken promise | fixed |
@@ -488,38 +686,53 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | fixed |
 | [junk-starves-a-link-off-the-routes](junk-starves-a-link-off-the-routes.md) | 2 | broken promise | fixed |
 | [junked-rescues-never-pass-a-full-builder](junked-rescues-never-pass-a-full-builder.md) | 2 | broken promise | fixed |
+| [justice-waits-for-the-burial-of-other-channels](justice-waits-for-the-burial-of-other-channels.md) | 2 | broken promise | **open** |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
 | [ladder-waits-for-one-that-no-builder-holds](ladder-waits-for-one-that-no-builder-holds.md) | 2 | broken promise | fixed |
 | [large-parcel-stops-at-a-refusing-builder](large-parcel-stops-at-a-refusing-builder.md) | 2 | broken promise | fixed |
 | [large-transactions-hold-up-a-block](large-transactions-hold-up-a-block.md) | 2 | broken promise | fixed |
+| [last-resort-keeps-wallets-on-a-frozen-server](last-resort-keeps-wallets-on-a-frozen-server.md) | 2 | broken promise | **open** |
+| [late-close-publishes-a-state-that-its-slot-has-ended](late-close-publishes-a-state-that-its-slot-has-ended.md) | 2 | broken promise | **open** |
 | [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
 | [later-arming-stays-parked](later-arming-stays-parked.md) | 2 | broken promise | fixed |
 | [ldk-example-drops-a-refused-sweep](ldk-example-drops-a-refused-sweep.md) | 2 | broken promise | fixed |
 | [ldk-example-sticks-on-an-orphaned-start](ldk-example-sticks-on-an-orphaned-start.md) | 2 | broken promise | fixed |
 | [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | fixed |
+| [leaderless-group-waits-at-its-deadline](leaderless-group-waits-at-its-deadline.md) | 2 | broken promise | **open** |
+| [link-thread-reorders-a-lane](link-thread-reorders-a-lane.md) | 2 | broken promise | **open** |
 | [local-pin-stops-a-ladder](local-pin-stops-a-ladder.md) | 2 | broken promise | fixed |
 | [locked-package-misses-a-ruled-out-branch](locked-package-misses-a-ruled-out-branch.md) | 2 | broken promise | fixed |
+| [long-directory-arms-no-penalty](long-directory-arms-no-penalty.md) | 2 | broken promise | **open** |
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
+| [lossy-line-starves-a-builder](lossy-line-starves-a-builder.md) | 2 | broken promise | **open** |
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
 | [nothing-crosses-between-two-feeds](nothing-crosses-between-two-feeds.md) | 2 | broken promise | fixed |
+| [one-old-greeting-stops-slots-and-accounts](one-old-greeting-stops-slots-and-accounts.md) | 2 | broken promise | **open** |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
+| [outpoint-search-deafens-its-wallet](outpoint-search-deafens-its-wallet.md) | 2 | broken promise | **open** |
 | [package-of-over-64-with-ancestors-is-never-sent-again](package-of-over-64-with-ancestors-is-never-sent-again.md) | 2 | broken promise | fixed |
 | [parcel-differs-from-its-record](parcel-differs-from-its-record.md) | 2 | broken promise | fixed |
+| [partners-bumps-disconnect-an-outputs-subscriber](partners-bumps-disconnect-an-outputs-subscriber.md) | 2 | broken promise | **open** |
 | [payment-misses-an-unheard-builder](payment-misses-an-unheard-builder.md) | 2 | broken promise | fixed |
 | [payments-have-no-receipt-events](payments-have-no-receipt-events.md) | 2 | broken promise | fixed |
 | [payments-trickle-back-through-carriers](payments-trickle-back-through-carriers.md) | 2 | broken promise | fixed |
 | [receipts-lag-through-carriers](receipts-lag-through-carriers.md) | 2 | broken promise | fixed |
 | [refusal-of-an-old-rung-raises-the-new-one](refusal-of-an-old-rung-raises-the-new-one.md) | 2 | broken promise | fixed |
+| [relay-refuses-rescues-once-its-link-is-back](relay-refuses-rescues-once-its-link-is-back.md) | 2 | broken promise | **open** |
+| [remembered-parent-changes-a-ladders-goal](remembered-parent-changes-a-ladders-goal.md) | 2 | broken promise | **open** |
 | [renewal-that-leaves-its-authority-is-taken](renewal-that-leaves-its-authority-is-taken.md) | 2 | broken promise | fixed |
 | [repeat-hides-a-beaten-payment](repeat-hides-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [repeat-hides-a-remainder-from-its-abandonment](repeat-hides-a-remainder-from-its-abandonment.md) | 2 | broken promise | fixed |
+| [repeat-takes-a-record-out-of-its-channel](repeat-takes-a-record-out-of-its-channel.md) | 2 | broken promise | **open** |
 | [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
 | [reserve-saves-no-fee-bump](reserve-saves-no-fee-bump.md) | 2 | broken promise | fixed |
+| [restart-beside-a-dead-member-stops-timed-closes](restart-beside-a-dead-member-stops-timed-closes.md) | 2 | broken promise | limit |
 | [resting-ladder-shows-a-dead-rung](resting-ladder-shows-a-dead-rung.md) | 2 | broken promise | fixed |
+| [restore-brings-back-a-fired-lower-state](restore-brings-back-a-fired-lower-state.md) | 2 | broken promise | **open** |
 | [restore-completes-no-group](restore-completes-no-group.md) | 2 | broken promise | fixed |
 | [restore-stops-an-older-member](restore-stops-an-older-member.md) | 2 | broken promise | fixed |
 | [returning-builder-lists-every-pool-in-turn](returning-builder-lists-every-pool-in-turn.md) | 2 | broken promise | fixed |
@@ -531,18 +744,24 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [search-floods-a-large-network](search-floods-a-large-network.md) | 2 | broken promise | fixed |
 | [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | fixed |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
+| [slots-use-up-the-reserve-for-bumps](slots-use-up-the-reserve-for-bumps.md) | 2 | broken promise | **open** |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
 | [small-number-record-is-never-offered](small-number-record-is-never-offered.md) | 2 | broken promise | fixed |
+| [small-number-spend-is-hidden-from-relays](small-number-spend-is-hidden-from-relays.md) | 2 | broken promise | **open** |
 | [snapshot-hides-a-missed-close](snapshot-hides-a-missed-close.md) | 2 | broken promise | fixed |
 | [squeezed-builder-recovers-slowly](squeezed-builder-recovers-slowly.md) | 2 | broken promise | fixed |
 | [starting-node-withholds-fired-justices](starting-node-withholds-fired-justices.md) | 2 | broken promise | fixed |
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | fixed |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [starved-relay-stays-on-one-block](starved-relay-stays-on-one-block.md) | 2 | broken promise | fixed |
+| [strangers-close-a-private-handshake](strangers-close-a-private-handshake.md) | 2 | broken promise | **open** |
+| [timed-close-waits-for-a-walk-over-all-channels](timed-close-waits-for-a-walk-over-all-channels.md) | 2 | broken promise | **open** |
 | [tombstones-use-up-the-reserve](tombstones-use-up-the-reserve.md) | 2 | broken promise | fixed |
+| [unborn-anchor-cuts-off-its-wallet](unborn-anchor-cuts-off-its-wallet.md) | 2 | broken promise | **open** |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
 | [undone-conflict-leaves-a-beaten-remainder](undone-conflict-leaves-a-beaten-remainder.md) | 2 | broken promise | fixed |
 | [unread-runs-make-a-restore-revive](unread-runs-make-a-restore-revive.md) | 2 | broken promise | fixed |
+| [unrelated-record-voids-a-parked-close](unrelated-record-voids-a-parked-close.md) | 2 | broken promise | **open** |
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
 | [wide-pin-takes-a-ladder-to-the-top](wide-pin-takes-a-ladder-to-the-top.md) | 2 | broken promise | fixed |
 | [young-undone-chain-waits](young-undone-chain-waits.md) | 2 | broken promise | fixed |
@@ -552,7 +771,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [damaged-coins-cost-every-block](damaged-coins-cost-every-block.md) | 3 | lost data, wrong answer | fixed |
 | [huge-undone-family-is-not-exported](huge-undone-family-is-not-exported.md) | 3 | lost data | fixed |
 | [import-overwrites-a-valid-witness](import-overwrites-a-valid-witness.md) | 3 | lost data | fixed |
-| [lost-bump-leaves-nothing-offered](lost-bump-leaves-nothing-offered.md) | 3 | lost data | limit |
+| [lost-bump-leaves-nothing-offered](lost-bump-leaves-nothing-offered.md) | 3 | lost data | **open** |
 | [member-ignores-a-restarted-members-log](member-ignores-a-restarted-members-log.md) | 3 | lost data | fixed |
 | [old-resumption-makes-a-lost-log-look-diverged](old-resumption-makes-a-lost-log-look-diverged.md) | 3 | lost data | fixed |
 | [resumed-snapshot-skips-recovery](resumed-snapshot-skips-recovery.md) | 3 | lost data | fixed |
@@ -570,8 +789,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | fixed |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
 | [abandonment-of-an-armed-record-misjudges-its-batch](abandonment-of-an-armed-record-misjudges-its-batch.md) | 3 | wrong answer | fixed |
+| [account-keeps-the-operators-status-failing](account-keeps-the-operators-status-failing.md) | 3 | wrong answer | **open** |
+| [accounts-quota-pages-for-the-disk](accounts-quota-pages-for-the-disk.md) | 3 | wrong answer | **open** |
 | [backup-at-a-bump-offers-the-beaten-parent](backup-at-a-bump-offers-the-beaten-parent.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
+| [batch-in-a-slow-group-keeps-an-old-label](batch-in-a-slow-group-keeps-an-old-label.md) | 3 | wrong answer | **open** |
 | [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | fixed |
 | [builder-above-its-floor-is-not-asked](builder-above-its-floor-is-not-asked.md) | 3 | wrong answer | fixed |
 | [builder-calls-delivered-what-it-lacks](builder-calls-delivered-what-it-lacks.md) | 3 | wrong answer | fixed |
@@ -587,17 +809,20 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [deep-spender-is-not-named](deep-spender-is-not-named.md) | 3 | wrong answer | fixed |
 | [descendant-spoils-a-quote](descendant-spoils-a-quote.md) | 3 | wrong answer | fixed |
 | [disk-forecast-misses-a-filling-chain](disk-forecast-misses-a-filling-chain.md) | 3 | wrong answer | fixed |
+| [dormant-record-is-listed-without-a-feerate](dormant-record-is-listed-without-a-feerate.md) | 3 | wrong answer | **open** |
+| [dry-run-judges-relatives-apart](dry-run-judges-relatives-apart.md) | 3 | wrong answer | **open** |
 | [electrum-agrees-on-version-1-5](electrum-agrees-on-version-1-5.md) | 3 | wrong answer | fixed |
+| [electrum-dry-run-refuses-a-sound-parent](electrum-dry-run-refuses-a-sound-parent.md) | 3 | wrong answer | **open** |
+| [electrum-estimate-is-an-error](electrum-estimate-is-an-error.md) | 3 | wrong answer | **open** |
 | [emptied-builders-that-name-nobody](emptied-builders-that-name-nobody.md) | 3 | wrong answer | fixed |
 | [emptied-source-counts-as-a-refill](emptied-source-counts-as-a-refill.md) | 3 | wrong answer | fixed |
 | [firing-hides-a-first-submission](firing-hides-a-first-submission.md) | 3 | wrong answer | fixed |
-| [first-refusal-skips-the-minimum](first-refusal-skips-the-minimum.md) | 3 | wrong answer | **open** |
-| [follower-calls-its-own-rung-a-rival](follower-calls-its-own-rung-a-rival.md) | 3 | wrong answer | **open** |
-| [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | limit |
+| [forgotten-package-comes-back](forgotten-package-comes-back.md) | 3 | wrong answer | **open** |
 | [gateway-denies-its-builder-while-that-is-down](gateway-denies-its-builder-while-that-is-down.md) | 3 | wrong answer | fixed |
 | [gateway-is-healthy-but-cannot-save](gateway-is-healthy-but-cannot-save.md) | 3 | wrong answer | fixed |
 | [gateway-is-ok-with-a-read-only-password](gateway-is-ok-with-a-read-only-password.md) | 3 | wrong answer | fixed |
 | [gateway-is-silent-in-a-long-gap](gateway-is-silent-in-a-long-gap.md) | 3 | wrong answer | fixed |
+| [gateways-check-passes-an-accounts-password](gateways-check-passes-an-accounts-password.md) | 3 | wrong answer | **open** |
 | [health-is-ok-after-a-start-on-a-full-disk](health-is-ok-after-a-start-on-a-full-disk.md) | 3 | wrong answer | fixed |
 | [health-is-ok-on-a-read-only-disk](health-is-ok-on-a-read-only-disk.md) | 3 | wrong answer | fixed |
 | [histogram-ignores-packages](histogram-ignores-packages.md) | 3 | wrong answer | fixed |
@@ -611,26 +836,26 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [long-poll-goes-back-to-a-paused-leaders-tip](long-poll-goes-back-to-a-paused-leaders-tip.md) | 3 | wrong answer | fixed |
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | fixed |
 | [member-on-an-old-tip-tells-events](member-on-an-old-tip-tells-events.md) | 3 | wrong answer | fixed |
+| [members-disagree-on-fees-paid](members-disagree-on-fees-paid.md) | 3 | wrong answer | **open** |
 | [members-status-is-ok-while-another-cannot-write](members-status-is-ok-while-another-cannot-write.md) | 3 | wrong answer | fixed |
 | [members-status-is-ok-while-another-is-down](members-status-is-ok-while-another-is-down.md) | 3 | wrong answer | fixed |
 | [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
+| [missed-deadline-silences-the-alert-for-risks](missed-deadline-silences-the-alert-for-risks.md) | 3 | wrong answer | **open** |
 | [no-receipt-from-two-builders-away](no-receipt-from-two-builders-away.md) | 3 | wrong answer | fixed |
 | [old-disk-and-fast-clock-hide-a-spend](old-disk-and-fast-clock-hide-a-spend.md) | 3 | wrong answer | fixed |
 | [old-reason-stays-under-the-floor](old-reason-stays-under-the-floor.md) | 3 | wrong answer | fixed |
 | [part-of-a-waiting-record-is-quoted-too-low](part-of-a-waiting-record-is-quoted-too-low.md) | 3 | wrong answer | fixed |
-| [pause-during-a-start-goes-unnoticed](pause-during-a-start-goes-unnoticed.md) | 3 | wrong answer | **open** |
 | [pool-is-read-from-restarted-nodes](pool-is-read-from-restarted-nodes.md) | 3 | wrong answer | fixed |
 | [pruned-node-says-it-is-whole](pruned-node-says-it-is-whole.md) | 3 | wrong answer | fixed |
 | [read-races-pruning](read-races-pruning.md) | 3 | wrong answer | fixed |
 | [rearmed-ladder-names-the-wrong-rung](rearmed-ladder-names-the-wrong-rung.md) | 3 | wrong answer | fixed |
+| [rebroadcast-freezes-a-fired-packages-deadline](rebroadcast-freezes-a-fired-packages-deadline.md) | 3 | wrong answer | **open** |
 | [receipts-expire-without-watches](receipts-expire-without-watches.md) | 3 | wrong answer | fixed |
 | [refused-child-saves-its-refused-parent](refused-child-saves-its-refused-parent.md) | 3 | wrong answer | fixed |
 | [rejoined-member-has-the-last-word](rejoined-member-has-the-last-word.md) | 3 | wrong answer | fixed |
 | [reorganization-hides-a-broadcast-at-a-full-relay](reorganization-hides-a-broadcast-at-a-full-relay.md) | 3 | wrong answer | fixed |
 | [repeat-lowers-a-stamp](repeat-lowers-a-stamp.md) | 3 | wrong answer | fixed |
-| [repeat-outlasts-its-first-calls-end](repeat-outlasts-its-first-calls-end.md) | 3 | wrong answer | **open** |
 | [restart-makes-a-saved-parent-unknown](restart-makes-a-saved-parent-unknown.md) | 3 | wrong answer | fixed |
-| [restore-leaves-a-carried-parent](restore-leaves-a-carried-parent.md) | 3 | wrong answer | **open** |
 | [returned-builder-is-not-counted](returned-builder-is-not-counted.md) | 3 | wrong answer | fixed |
 | [script-that-is-a-point-cannot-be-spent](script-that-is-a-point-cannot-be-spent.md) | 3 | wrong answer | fixed |
 | [small-number-counts-as-an-empty-push](small-number-counts-as-an-empty-push.md) | 3 | wrong answer | fixed |
@@ -641,6 +866,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [subscriber-hears-the-old-tip-last](subscriber-hears-the-old-tip-last.md) | 3 | wrong answer | fixed |
 | [surplus-arguments-are-ignored](surplus-arguments-are-ignored.md) | 3 | wrong answer | fixed |
 | [tall-ladder-misses-a-distant-conflict](tall-ladder-misses-a-distant-conflict.md) | 3 | wrong answer | fixed |
+| [two-backups-of-one-store-are-disputed](two-backups-of-one-store-are-disputed.md) | 3 | wrong answer | **open** |
 | [unpaired-child-outlives-its-abandoned-parent](unpaired-child-outlives-its-abandoned-parent.md) | 3 | wrong answer | fixed |
 | [unsynced-spends-are-never-synced](unsynced-spends-are-never-synced.md) | 3 | wrong answer | fixed |
 | [withheld-record-is-restored-untold](withheld-record-is-restored-untold.md) | 3 | wrong answer | fixed |
@@ -652,18 +878,20 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [former-member-with-damage-does-not-start](former-member-with-damage-does-not-start.md) | 3 | crash or hang | fixed |
 | [four-of-five-elect-nobody](four-of-five-elect-nobody.md) | 3 | crash or hang | fixed |
 | [group-log-on-its-own-disk-is-never-made](group-log-on-its-own-disk-is-never-made.md) | 3 | crash or hang | fixed |
-| [group-without-logs-gets-no-leader](group-without-logs-gets-no-leader.md) | 3 | crash or hang | **open** |
+| [guides-restart-never-ends-in-this-upgrade](guides-restart-never-ends-in-this-upgrade.md) | 3 | crash or hang | **open** |
+| [member-that-missed-the-upgrade-stops](member-that-missed-the-upgrade-stops.md) | 3 | crash or hang | **open** |
 | [new-profile-breaks-an-old-build](new-profile-breaks-an-old-build.md) | 3 | crash or hang | fixed |
+| [quick-restart-finds-the-plugins-file-locked](quick-restart-finds-the-plugins-file-locked.md) | 3 | crash or hang | **open** |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |
 | [slow-members-elect-for-ever](slow-members-elect-for-ever.md) | 3 | crash or hang | fixed |
-| [stranded-relay-ignores-a-peer-with-every-block](stranded-relay-ignores-a-peer-with-every-block.md) | 3 | crash or hang | **open** |
 | [stray-rulings-file-stops-the-start](stray-rulings-file-stops-the-start.md) | 3 | crash or hang | fixed |
 | [template-needs-a-new-thread](template-needs-a-new-thread.md) | 3 | crash or hang | fixed |
 | [waiting-broadcast-stops-its-connection](waiting-broadcast-stops-its-connection.md) | 3 | crash or hang | fixed |
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
 | [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | fixed |
+| [account-cannot-pay-for-144-blocks-after-its-bumps](account-cannot-pay-for-144-blocks-after-its-bumps.md) | 3 | broken promise | **open** |
 | [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [arming-passes-a-void-one-in-its-batch](arming-passes-a-void-one-in-its-batch.md) | 3 | broken promise | fixed |
@@ -675,6 +903,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [builder-takes-a-burst-for-a-flood](builder-takes-a-burst-for-a-flood.md) | 3 | broken promise | fixed |
 | [builder-without-a-courier-offers-everything](builder-without-a-courier-offers-everything.md) | 3 | broken promise | fixed |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
+| [bump-drops-an-unlabelled-ladders-deadline](bump-drops-an-unlabelled-ladders-deadline.md) | 3 | broken promise | **open** |
+| [busy-accounts-file-is-never-applied](busy-accounts-file-is-never-applied.md) | 3 | broken promise | **open** |
+| [busy-channel-loses-its-label](busy-channel-loses-its-label.md) | 3 | broken promise | **open** |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
 | [busy-filler-takes-the-room-for-rungs](busy-filler-takes-the-room-for-rungs.md) | 3 | broken promise | fixed |
 | [carried-refusals-stay-incomplete](carried-refusals-stay-incomplete.md) | 3 | broken promise | **open** |
@@ -691,6 +922,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [dropped-junk-returns-too-cheaply](dropped-junk-returns-too-cheaply.md) | 3 | broken promise | fixed |
 | [electrum-cannot-use-the-cookie](electrum-cannot-use-the-cookie.md) | 3 | broken promise | fixed |
 | [electrum-refuses-a-number-as-a-flag](electrum-refuses-a-number-as-a-flag.md) | 3 | broken promise | fixed |
+| [emptied-accounts-file-shuts-out-everyone](emptied-accounts-file-shuts-out-everyone.md) | 3 | broken promise | **open** |
 | [endings-get-a-courier-paused](endings-get-a-courier-paused.md) | 3 | broken promise | fixed |
 | [equal-payments-get-no-kept-turns](equal-payments-get-no-kept-turns.md) | 3 | broken promise | fixed |
 | [evicted-payment-gets-no-refusal](evicted-payment-gets-no-refusal.md) | 3 | broken promise | fixed |
@@ -699,20 +931,23 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [fast-clock-keeps-junk](fast-clock-keeps-junk.md) | 3 | broken promise | fixed |
 | [fired-records-keep-armed-ones-out-of-a-restore](fired-records-keep-armed-ones-out-of-a-restore.md) | 3 | broken promise | fixed |
 | [flood-fills-a-builder-s-downlink](flood-fills-a-builder-s-downlink.md) | 3 | broken promise | limit |
+| [follower-misses-its-upstreams-own-package](follower-misses-its-upstreams-own-package.md) | 3 | broken promise | **open** |
 | [full-relay-fetches-what-it-cannot-hold](full-relay-fetches-what-it-cannot-hold.md) | 3 | broken promise | fixed |
 | [gateway-gives-up-just-before-a-repair](gateway-gives-up-just-before-a-repair.md) | 3 | broken promise | fixed |
-| [gateway-is-healthy-while-its-leader-is-behind](gateway-is-healthy-while-its-leader-is-behind.md) | 3 | broken promise | **open** |
 | [gateway-is-healthy-without-peers](gateway-is-healthy-without-peers.md) | 3 | broken promise | fixed |
 | [gateway-is-slow-to-see-a-reboot](gateway-is-slow-to-see-a-reboot.md) | 3 | broken promise | fixed |
 | [gossip-overtakes-a-parcel](gossip-overtakes-a-parcel.md) | 3 | broken promise | fixed |
 | [group-does-not-abandon-a-fresh-firing](group-does-not-abandon-a-fresh-firing.md) | 3 | broken promise | fixed |
+| [guides-settings-do-not-start-under-the-service](guides-settings-do-not-start-under-the-service.md) | 3 | broken promise | **open** |
 | [half-closed-call-gets-no-reply](half-closed-call-gets-no-reply.md) | 3 | broken promise | fixed |
 | [hung-source-holds-up-a-refill](hung-source-holds-up-a-refill.md) | 3 | broken promise | fixed |
 | [idle-node-shows-a-payments-source](idle-node-shows-a-payments-source.md) | 3 | broken promise | fixed |
+| [idle-streams-delay-every-accounts-events](idle-streams-delay-every-accounts-events.md) | 3 | broken promise | **open** |
 | [imitation-holds-a-rescue-in-gossip](imitation-holds-a-rescue-in-gossip.md) | 3 | broken promise | limit |
 | [import-keeps-a-known-ladders-old-rung](import-keeps-a-known-ladders-old-rung.md) | 3 | broken promise | fixed |
 | [junk-through-a-node-demotes-its-rescue](junk-through-a-node-demotes-its-rescue.md) | 3 | broken promise | fixed |
 | [ladder-forgets-its-rung](ladder-forgets-its-rung.md) | 3 | broken promise | fixed |
+| [ladder-labelled-late-gets-no-warning](ladder-labelled-late-gets-no-warning.md) | 3 | broken promise | **open** |
 | [ladder-misdates-a-block-it-cannot-check](ladder-misdates-a-block-it-cannot-check.md) | 3 | broken promise | fixed |
 | [ladder-misses-a-climb](ladder-misses-a-climb.md) | 3 | broken promise | fixed |
 | [ladder-outbids-a-replacement-of-its-parent](ladder-outbids-a-replacement-of-its-parent.md) | 3 | broken promise | fixed |
@@ -726,7 +961,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [leader-that-cannot-read-keeps-leading](leader-that-cannot-read-keeps-leading.md) | 3 | broken promise | fixed |
 | [leaderless-blocks-count-as-one](leaderless-blocks-count-as-one.md) | 3 | broken promise | fixed |
 | [leaderless-firing-shows-a-refused-rung](leaderless-firing-shows-a-refused-rung.md) | 3 | broken promise | fixed |
-| [leaderless-group-waits-at-its-deadline](leaderless-group-waits-at-its-deadline.md) | 3 | broken promise | **open** |
 | [lent-reserve-is-taken](lent-reserve-is-taken.md) | 3 | broken promise | fixed |
 | [long-pin-does-not-come-back](long-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [long-ruled-out-branch-hides-its-payments](long-ruled-out-branch-hides-its-payments.md) | 3 | broken promise | **open** |
@@ -743,6 +977,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [node-too-slow-for-its-own-work](node-too-slow-for-its-own-work.md) | 3 | broken promise | limit |
 | [nodes-differ-after-a-quick-bump](nodes-differ-after-a-quick-bump.md) | 3 | broken promise | fixed |
 | [old-carrier-strands-resent-payments](old-carrier-strands-resent-payments.md) | 3 | broken promise | fixed |
+| [one-high-floor-excuses-a-withholding-upstream](one-high-floor-excuses-a-withholding-upstream.md) | 3 | broken promise | **open** |
 | [one-honest-link-is-too-slow-at-full-size](one-honest-link-is-too-slow-at-full-size.md) | 3 | broken promise | limit |
 | [only-the-best-records-are-repeated](only-the-best-records-are-repeated.md) | 3 | broken promise | fixed |
 | [own-pools-pin-holds-a-ladder-down](own-pools-pin-holds-a-ladder-down.md) | 3 | broken promise | fixed |
@@ -751,6 +986,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [pause-refuses-a-waiting-status](pause-refuses-a-waiting-status.md) | 3 | broken promise | fixed |
 | [payment-keeps-its-old-feerate](payment-keeps-its-old-feerate.md) | 3 | broken promise | fixed |
 | [payments-are-late-on-the-small-side-of-a-split](payments-are-late-on-the-small-side-of-a-split.md) | 3 | broken promise | fixed |
+| [plugin-reorders-broadcasts](plugin-reorders-broadcasts.md) | 3 | broken promise | **open** |
 | [quick-catch-up-skips-the-refill](quick-catch-up-skips-the-refill.md) | 3 | broken promise | fixed |
 | [quote-leads-into-the-default-fee-cap](quote-leads-into-the-default-fee-cap.md) | 3 | broken promise | fixed |
 | [receipt-under-the-floor-is-missed](receipt-under-the-floor-is-missed.md) | 3 | broken promise | fixed |
@@ -760,7 +996,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [refusals-of-large-packages-expire](refusals-of-large-packages-expire.md) | 3 | broken promise | fixed |
 | [refused-broadcast-package-has-no-quote](refused-broadcast-package-has-no-quote.md) | 3 | broken promise | fixed |
 | [relay-stays-a-block-behind-a-pruning-peer](relay-stays-a-block-behind-a-pruning-peer.md) | 3 | broken promise | fixed |
-| [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | limit |
+| [relays-split-a-package](relays-split-a-package.md) | 3 | broken promise | **open** |
 | [remounted-disk-has-no-reserve](remounted-disk-has-no-reserve.md) | 3 | broken promise | fixed |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
 | [repeat-of-a-confirmed-package-loses-its-priority](repeat-of-a-confirmed-package-loses-its-priority.md) | 3 | broken promise | fixed |
@@ -772,7 +1008,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |
 | [rung-is-lost-on-a-disk-that-takes-nothing](rung-is-lost-on-a-disk-that-takes-nothing.md) | 3 | broken promise | limit |
-| [rung-is-lost-on-a-sound-disk](rung-is-lost-on-a-sound-disk.md) | 3 | broken promise | limit |
+| [rung-is-lost-on-a-sound-disk](rung-is-lost-on-a-sound-disk.md) | 3 | broken promise | **open** |
 | [rung-is-lost-with-a-full-disk](rung-is-lost-with-a-full-disk.md) | 3 | broken promise | fixed |
 | [salvage-goes-by-any-file](salvage-goes-by-any-file.md) | 3 | broken promise | fixed |
 | [salvage-locks-the-node-out](salvage-locks-the-node-out.md) | 3 | broken promise | fixed |
@@ -786,6 +1022,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
 | [slow-neighbour-is-taken-for-a-fork](slow-neighbour-is-taken-for-a-fork.md) | 3 | broken promise | fixed |
 | [slower-link-never-ends-the-pushes](slower-link-never-ends-the-pushes.md) | 3 | broken promise | fixed |
+| [small-number-child-stops-its-parents-gossip](small-number-child-stops-its-parents-gossip.md) | 3 | broken promise | **open** |
+| [splice-makes-arming-quadratic](splice-makes-arming-quadratic.md) | 3 | broken promise | **open** |
 | [stalls-put-off-a-survivors-deadline](stalls-put-off-a-survivors-deadline.md) | 3 | broken promise | fixed |
 | [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
@@ -799,6 +1037,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unseen-bystander-raises-a-ladder](unseen-bystander-raises-a-ladder.md) | 3 | broken promise | fixed |
 | [upgrade-binds-to-a-wrong-network-file](upgrade-binds-to-a-wrong-network-file.md) | 3 | broken promise | fixed |
 | [upgrade-on-a-full-disk-keeps-the-old-format](upgrade-on-a-full-disk-keeps-the-old-format.md) | 3 | broken promise | fixed |
+| [waiting-node-cannot-be-backed-up](waiting-node-cannot-be-backed-up.md) | 3 | broken promise | **open** |
 | [waiting-package-is-pushed-only-once](waiting-package-is-pushed-only-once.md) | 3 | broken promise | fixed |
 | [wide-record-waits-behind-undone-chains](wide-record-waits-behind-undone-chains.md) | 3 | broken promise | fixed |
 

@@ -1,7 +1,7 @@
 # first-refusal-skips-the-minimum
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** seed 9201 of [the promise check](../runs/feed-and-retries.md), in `mixed`
 - **Cases:** `rival_under_the_minimum_is_told_so_after_a_start`

@@ -1,7 +1,7 @@
 # follower-calls-its-own-rung-a-rival
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the promise check, in `group+scarce` with seed 9310
 - **Cases:** `ladder_is_not_said_to_be_displaced_by_its_own_rung`

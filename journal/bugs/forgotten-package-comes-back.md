@@ -1,11 +1,15 @@
 # forgotten-package-comes-back
 
-- **State:** limit
+- **State:** open
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_package_stays_ended_when_only_forgotten_records_had_ended_it`, `a_sibling_of_many_forgotten_bumps_is_restored`
+
+## Known issue
+
+After very many bumps, `--merge` of an old backup can revive a package that they had replaced. Merge only recent backups.
 
 ## Conditions
 
@@ -31,3 +35,7 @@ That leaves only the choice of the bound. A higher one would cure any given hist
 ## In a group
 
 A member that was away gets the leader's records, and a group's own backup adds nothing to it: `a_backup_adds_nothing_to_its_own_group_and_fills_an_empty_one`. Only `--merge` can bring a package back.
+
+## Left to try
+
+Only deciding is impossible. With its highest forgotten stamp, a node could list older lines as disputes and import none of them.

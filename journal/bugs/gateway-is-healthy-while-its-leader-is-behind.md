@@ -1,7 +1,7 @@
 # gateway-is-healthy-while-its-leader-is-behind
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the promise check, in `full-disks+group` with seed 41083
 - **Cases:** `gateway_is_not_healthy_while_its_leader_can_take_no_ladder`

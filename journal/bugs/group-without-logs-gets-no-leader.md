@@ -1,7 +1,7 @@
 # group-without-logs-gets-no-leader
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** crash or hang
 - **Found by:** a model review of 063c7cb4
 - **Cases:** `group_that_has_lost_every_log_gets_a_leader`

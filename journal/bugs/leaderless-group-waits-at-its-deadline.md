@@ -1,7 +1,7 @@
 # leaderless-group-waits-at-its-deadline
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** the promise check
 - **Cases:** none

@@ -1,11 +1,15 @@
 # lost-bump-leaves-nothing-offered
 
-- **State:** limit
+- **State:** open
 - **Rank:** 3
 - **Kind:** lost data
 - **Found by:** the independent review of what the documents admit
 - **Cases:** `lost_bump_makes_no_wallet_pay_twice`
 - **Tests:** `a_lost_bump_s_predecessor_stays_ended_until_its_wallet_submits_it_again`
+
+## Known issue
+
+One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again.
 
 ## Conditions
 
@@ -31,3 +35,7 @@ Leaving it ended does harm that can be mended. `/health` is 503, the bump's txid
 Writing each bump twice would outlast one flipped bit. But a bump is no likelier to be damaged than a first package, and any damage to both copies brings the same choice back. A [group](../../docs/replication.md) keeps such copies on separate disks.
 
 The first case, `lost_bump_leaves_nothing_offered`, damaged every copy of the bump and then demanded that one of the two be offered. Only a revival could pass it, so it was replaced by a case of the history above.
+
+## Left to try
+
+Only the loss of every copy is a limit. A second copy of each bump would outlast one bad sector, and has not been weighed.

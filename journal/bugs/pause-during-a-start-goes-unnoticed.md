@@ -1,7 +1,7 @@
 # pause-during-a-start-goes-unnoticed
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the promise check, in `accounts` with seed 41035
 - **Cases:** `relay_that_is_paused_while_it_starts_needs_a_new_heartbeat`

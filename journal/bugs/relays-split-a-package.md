@@ -1,11 +1,15 @@
 # relays-split-a-package
 
-- **State:** limit
+- **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a test or a model review of the fixes; which was not recorded
 - **Cases:** none
 - **Tests:** `a_child_crosses_relays_with_the_sibling_that_pays_for_its_conflict`
+
+## Known issue
+
+Gossip can split a package whose child outbids its conflicts only with a relative's fee, and builders then refuse that child. Let each child pay for its own conflicts.
 
 ## Conditions
 
@@ -35,3 +39,7 @@ So the argument stands. Only the form with no attacker could be narrowed.
 Keeping such a package together on every link was built. It let a counterparty spread a cheap rival behind a paying sibling to every pool, where it used to reach only those that it was handed to.
 The victim was then in no neighbour's pool to come back from, and two tests of that failed: `a_payment_that_a_package_displaces_at_the_far_end_returns`, and
 `a_package_too_cheap_to_restore_comes_back_at_once_if_it_outbids_its_own_rival`. It did not cure the test either, since a relay without the conflict took the children one by one.
+
+## Left to try
+
+Only the form with an attacker is a limit. Honest relays could keep a package whole more often.

@@ -1,7 +1,7 @@
 # repeat-outlasts-its-first-calls-end
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** seeds 21844, 21853, 22717 and 23617 of the restores' model
 - **Tests:** `a_submission_is_a_first_call_once_a_restore_has_ended_the_firing_before_it`

@@ -1,7 +1,7 @@
 # restore-leaves-a-carried-parent
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** the audit, in seed 11992 of the restores' model
 - **Tests:** `a_restored_bump_that_had_carried_the_parent_leaves_no_remainder`

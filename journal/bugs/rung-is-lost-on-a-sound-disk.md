@@ -1,11 +1,15 @@
 # rung-is-lost-on-a-sound-disk
 
-- **State:** limit
+- **State:** open
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** the independent test of storage and monitors
 - **Cases:** `rung_that_the_builder_has_outlasts_a_kill`
 - **Tests:** `a_rung_that_an_event_has_told_of_outlasts_a_kill_unless_the_disk_hangs`
+
+## Known issue
+
+A kill between a climb and its write brings back the lower rung, until the ladder meets its rival again.
 
 ## Conditions
 
@@ -29,3 +33,7 @@ The `climbed` event came before the write. Now it [waits](../../crates/saved/src
 ## Cost
 
 By reasoning, a ladder's events after a climb come one sync later, and up to 5 s later on a stalled disk. Other records' events can overtake them. Near the deadline nothing waits.
+
+## Left to try
+
+Only a power cut is a limit. For a kill, the mapped file has not been tried.

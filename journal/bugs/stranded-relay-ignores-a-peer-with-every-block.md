@@ -1,7 +1,7 @@
 # stranded-relay-ignores-a-peer-with-every-block
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** crash or hang
 - **Found by:** the independent test of upgrades and the chain's storage
 - **Cases:** `pruned_relay_follows_a_reorganization_through_a_peer_with_every_block`

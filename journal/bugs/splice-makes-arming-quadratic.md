@@ -1,0 +1,24 @@
+# splice-makes-arming-quadratic
+
+- **State:** open
+- **Rank:** 3
+- **Kind:** broken promise
+- **Found by:** a model's test of d8508d99, on Core Lightning's plugin
+- **Cases:** `penalties_of_a_splice_do_not_hold_up_a_close`
+- **Tests:** none
+
+## Known issue
+
+Thousands of payments during a splice make the plugin's penalties and closes seconds late.
+
+## How it showed
+
+Each penalty of a pending splice makes every later one of that channel dearer, for the channel's life. After 12,000, arming 2,000 more took 18 s against 5. A queue of 16,000, from 4,000 payments while ferro was down, took 65 to 69 s, and meanwhile another channel's force-close waited 5 to 7 s for the plugin's file. Penalties and closes are late.
+
+## Cause
+
+cln/src/arming.rs keeps these txids as a list in the channel's one row, which it parses and writes again for each penalty, up to 1,000 times in one write. Proven by the control. Give them a table of their own.
+
+## Left to try
+
+No cure has been built. The idea under Cause is untried.
