@@ -22,7 +22,7 @@ and after a failure one for its partner's.
 
 | Question | Choice | What lost, and why |
 |---|---|---|
-| Which refusals are a success? | Those for fee alone, with no rival in the pool | With a rival, a failure has `lightningd` pay for the partner's commitment. That closes the channel too, and outbids nobody. |
+| Which refusals are a success? | Those for fee alone | At first a rival made it a failure, so that `lightningd` would pay for the partner's commitment and outbid nobody. But [the rival may be revoked](bugs/revoked-state-leaves-a-close-without-a-child.md). |
 | Who pairs the child with its parent? | The plugin, from its own file | The node remembers a refused parent for only ten minutes, and not across a restart. |
 | Who sends them again? | `lightningd`, at each block and every 30 to 60 s. Once they are saved, the node does. | A third schedule in the plugin would add nothing. |
 | What goes by courier? | Commitments, and whatever spends by a script | Everything would show the builders where a wallet's plain payments come from. |

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-743 of 888 are fixed, and 10 are physical limits.
+745 of 888 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -26,7 +26,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - An account can fill the node's quota for armed records, by repeats with large witnesses. ([Details](armed-repeats-pass-an-accounts-quota.md))
 - At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
 - One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
-- Core Lightning shows `ferro-auth` to anyone with a read-only rune. Use `ferro-cookie`. ([Details](plugin-password-is-shown-to-readers.md))
 - A stranger's questions can push a builder's stamps ahead, which voids its receipts or lets old ones pass for new. ([Details](questions-push-a-builders-stamps-ahead.md))
 - One account's forgery can take the place of another's remembered parent. Send parent and child together. ([Details](refused-child-proves-a-forged-parent.md))
 - One account's padded copy of a pooled transaction has others' children of it refused as too large. ([Details](remembered-twin-makes-anothers-child-too-large.md))
@@ -49,7 +48,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A restore can revive a disarmed record that was backed up before it was given its `funding`. ([Details](restore-revives-a-record-from-before-its-funding.md))
 - A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
 - A group that returns to take its stand-in's merge can fire a state that was revoked meanwhile. ([Details](returning-group-publishes-a-state-revoked-at-its-stand-in.md))
-- While a partner's revoked commitment is pooled, Core Lightning's own close gets no child, and can stay unconfirmed. ([Details](revoked-state-leaves-a-close-without-a-child.md))
 - A state that was broadcast before it was armed does not hold its slot. Never revoke a state that you have broadcast. ([Details](state-sent-before-its-arming-takes-no-slot.md))
 - Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
 - One account's large bumps can fill the node's quota for open records. ([Details](accounts-bumps-fill-the-nodes-quota.md))
@@ -269,7 +267,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-free-call-reads-every-strangers-record](one-free-call-reads-every-strangers-record.md) | 1 | security, crash or hang | fixed |
 | [one-host-takes-every-outbound-slot](one-host-takes-every-outbound-slot.md) | 1 | security | fixed |
 | [one-report-sets-the-price](one-report-sets-the-price.md) | 1 | wrong answer, security | fixed |
-| [plugin-password-is-shown-to-readers](plugin-password-is-shown-to-readers.md) | 1 | security | **open** |
+| [plugin-password-is-shown-to-readers](plugin-password-is-shown-to-readers.md) | 1 | security | fixed |
 | [questions-push-a-builders-stamps-ahead](questions-push-a-builders-stamps-ahead.md) | 1 | security | **open** |
 | [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |
 | [refused-child-proves-a-forged-parent](refused-child-proves-a-forged-parent.md) | 1 | security | **open** |
@@ -411,7 +409,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | **open** |
 | [returning-group-publishes-a-state-revoked-at-its-stand-in](returning-group-publishes-a-state-revoked-at-its-stand-in.md) | 1 | broken promise | **open** |
 | [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
-| [revoked-state-leaves-a-close-without-a-child](revoked-state-leaves-a-close-without-a-child.md) | 1 | broken promise | **open** |
+| [revoked-state-leaves-a-close-without-a-child](revoked-state-leaves-a-close-without-a-child.md) | 1 | broken promise | fixed |
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # plugin-password-is-shown-to-readers
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on Core Lightning's plugin
 - **Cases:** `lightningd_is_told_to_conceal_the_wallets_password`
-- **Tests:** none
-
-## Known issue
-
-Core Lightning shows `ferro-auth` to anyone with a read-only rune. Use `ferro-cookie`.
+- **Tests:** `lightningd_conceals_the_password_and_no_other_option`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ With the configuration of docs/lightning.md, `listconfigs` shows `ferro-auth` in
 
 ## Cause
 
-cln/src/options.rs declares a `string`. Core Lightning hides only options of type `string-conceal`, which cln-plugin 0.7 cannot declare. Proven with the real one. Rewrite that field of the manifest, or drop the option and keep only `ferro-cookie`, which the sample should then use.
+Core Lightning hides only options of type `string-conceal`, which cln-plugin 0.7 cannot declare. That was proven with the real one.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+The library's output passes through `cln/src/manifest.rs`, which gives `ferro-auth` that type in the manifest. Dropping the option would have broken every working configuration. The guide's sample now uses `ferro-cookie`.
+
+## Cost
+
+Each reply is copied once more. A password that a read-only rune could see should be changed, as the changelog says. The concealed type was checked with the stand-in only.

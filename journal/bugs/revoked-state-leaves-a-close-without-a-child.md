@@ -1,15 +1,11 @@
 # revoked-state-leaves-a-close-without-a-child
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on Core Lightning's plugin
 - **Cases:** `close_gets_its_child_although_a_revoked_state_is_pooled`
-- **Tests:** none
-
-## Known issue
-
-While a partner's revoked commitment is pooled, Core Lightning's own close gets no child, and can stay unconfirmed.
+- **Tests:** `a_commitment_goes_out_with_its_child_past_any_rival`
 
 ## How it showed
 
@@ -17,8 +13,21 @@ A partner puts a revoked commitment into the pool, at 5 sat/vB while blocks cost
 
 ## Cause
 
-cln/src/broadcast.rs calls every refusal with a rival a failure, so that lightningd pays for the partner's commitment. It has anchors only for the partner's unrevoked ones, and hears the outcome only once. Proven with the real one. Call it a failure only if the rival is a commitment that is not revoked. A commitment's number is in its lock time and sequence, and the hook's `commitment_txid` names those that had a penalty. Or always call it a success: the child then outbids the rival.
+The plugin called every refusal with a rival a failure, so that lightningd would pay for the partner's commitment. But it has anchors only for the partner's unrevoked ones, and hears the outcome only once. That was proven with the real one.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A commitment that lacks only fee is a success, whatever its rivals are, and its child then outbids them.
+
+A failure would serve better if the rival were the partner's current commitment, whose anchor is the cheaper way. But a plugin cannot know that:
+
+| Sign | Why it proves nothing |
+|---|---|
+| The rival has had no penalty. | A state in which the partner owns nothing has none, and nor has one from before the plugin. That is just the state which a partner can pin for nothing. |
+| Its number is that of ours, or higher. | The two sides count apart. A partner who revokes state n and signs no answer leaves ours at n. And the numbers are obscured by keys that `lightningd` does not list. |
+
+A wrong success costs fee, and a wrong failure an HTLC.
+
+## Cost
+
+Against the partner's current commitment, the child must outbid it and its descendants, where it could have paid for it. The real `lightningd` was not run after this change.

@@ -31,7 +31,7 @@ pub struct Broadcast {
 /// Why the node did not take a transaction.
 struct Refused {
     words: String,
-    /// Whether nothing but its own feerate is in the way.
+    /// Whether it lacks nothing but fee.
     needs_child: bool,
 }
 
@@ -168,9 +168,9 @@ impl Refused {
         Self { words, needs_child: false }
     }
 
-    /// With a rival in the way, a failure serves better: `lightningd` then pays for its partner's commitment.
+    /// A rival changes nothing. After a failure `lightningd` pays only for its partner's unrevoked commitments, and
+    /// nothing that it tells a plugin shows a rival to be one of those.
     fn of(refusal: &Value) -> Self {
-        let has_rival = refusal["conflicts"].as_array().is_some_and(|rivals| !rivals.is_empty());
-        Self { words: words(refusal), needs_child: lacks_only_fee(refusal) && !has_rival }
+        Self { words: words(refusal), needs_child: lacks_only_fee(refusal) }
     }
 }

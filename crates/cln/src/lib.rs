@@ -8,6 +8,7 @@ mod arming;
 mod broadcast;
 mod chain;
 mod lightningd;
+mod manifest;
 mod node;
 mod options;
 mod status;
@@ -20,6 +21,7 @@ use anyhow::Context;
 use cln_plugin::Builder;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tokio::io::DuplexStream;
 
 use crate::arming::Work;
 use crate::lightningd::Lightningd;
@@ -41,7 +43,18 @@ type Plugin = cln_plugin::Plugin<Arc<Backend>>;
 
 /// Serves `lightningd` on standard input and output, until it hangs up. It needs a runtime of several threads.
 pub async fn run() -> anyhow::Result<()> {
-    let builder = Builder::new(tokio::io::stdin(), tokio::io::stdout());
+    let (output, written) = tokio::io::duplex(manifest::PIPE_BYTES);
+    // A task of its own, so that no write to the store holds up a reply.
+    let secret = options::AUTH.name;
+    let forwarding = tokio::spawn(manifest::forward(written, tokio::io::stdout(), secret));
+    tokio::select! {
+        end = serve(output) => end,
+        Ok(Err(error)) = forwarding => Err(error),
+    }
+}
+
+async fn serve(output: DuplexStream) -> anyhow::Result<()> {
+    let builder = Builder::new(tokio::io::stdin(), output);
     let builder = (options::ALL.into_iter().fold(builder, Builder::option))
         .rpcmethod("getchaininfo", "Describe the chain", with(chain::info))
         .rpcmethod("getrawblockbyheight", "Get a block", with(chain::block))

@@ -12,7 +12,8 @@ const URL: Setting = Setting::new_str_no_default(
     "ferro-url",
     "The http://host:port or https://host:port of a ferro node or gateway",
 );
-const AUTH: Setting = Setting::new_str_no_default("ferro-auth", "A wallet's user:password there");
+pub const AUTH: Setting =
+    Setting::new_str_no_default("ferro-auth", "A wallet's user:password there");
 const COOKIE: Setting = Setting::new_str_no_default(
     "ferro-cookie",
     "Or a file that has one, such as the node's cookie. It is read for each call",

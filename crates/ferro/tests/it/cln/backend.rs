@@ -87,15 +87,41 @@ fn a_commitment_that_lacks_only_fee_goes_out_with_its_child_even_after_a_kill() 
 }
 
 #[test]
+fn a_commitment_goes_out_with_its_child_past_any_rival() {
+    let network = Network::solo();
+    let mut lightningd = started(&network[0].entry);
+    // A revoked state without a penalty, one with the same number, and a mutual close.
+    for (coin, rival) in [(0, state(0, 1, 900)), (1, state(1, 2, 2_000)), (2, payment(2, 900))] {
+        network[0].accept([&rival]);
+        let close = state(coin, 2, 900);
+        let inputs = [Utxo::of(&close, 1), Utxo::genesis(10 + coin)];
+        let child = TxBuilder::new(inputs).fee_sat(9_000).build();
+        assert_eq!(lightningd.broadcast(&close)["success"], true);
+        assert!(network[0].holds([&rival]));
+        assert_eq!(lightningd.broadcast(&child)["success"], true);
+        assert!(network[0].holds([&close, &child]));
+    }
+}
+
+#[test]
+fn lightningd_conceals_the_password_and_no_other_option() {
+    let network = Network::solo();
+    let manifest = StandIn::new(options(&network[0].entry)).start().unwrap();
+    let options = manifest["options"].as_array().unwrap().iter();
+    let concealed = options.filter(|option| option["type"] == "string-conceal");
+    assert_eq!(Vec::from_iter(concealed.map(|option| &option["name"])), ["ferro-auth"]);
+}
+
+#[test]
 fn every_other_refusal_is_passed_on() {
     let network = Network::solo();
     let mut lightningd = started(&network[0].entry);
     let (confirmed, dear) = (payment(3, 500), payment(4, 50_000_000));
     network[0].mine_only([&confirmed]);
-    network[0].accept([&state(1, 1, 5_000)]);
+    network[0].accept([&payment(1, 5_000)]);
     for (tx, words) in [
         (payment(0, 0), "min relay fee not met"),
-        (state(1, 2, 1_000), "insufficient fee"),
+        (payment(1, 1_000), "insufficient fee"),
         (state(3, 1, 1_000), "missingorspent"),
         (dear.clone(), "fee"),
     ] {
