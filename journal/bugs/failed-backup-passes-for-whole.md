@@ -1,0 +1,28 @@
+# failed-backup-passes-for-whole
+
+- **State:** open
+- **Rank:** 1
+- **Kind:** lost data
+- **Found by:** a model's test of backups on a damaged disk
+- **Cases:** `restore_of_a_failed_backup_does_not_hide_the_whole_one`
+- **Tests:** none
+
+## Known issue
+
+If a backup fails on a damaged record, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`.
+
+## How it showed
+
+A justice is armed, and backed up to `FILE`. One bit of it flips on the disk. The next backup fails, and says that the other records are in `FILE.new`. The node restarts itself, is incomplete, and asks for a backup.
+
+The operator restores the newer file, `FILE.new`. That exits 0, and makes the node complete. The restore of `FILE` then exits 0 with "Restored nothing: the node has had every record of this backup". The justice is -5, `/health` is 200, and the cheat goes unpunished. The next backup overwrites `FILE`, which was the only copy. With the two restores in the other order, the justice is armed.
+
+It breaks two promises: a restore after a loss takes everything, and a backup overwrites a file only if the node has had every record in it.
+
+## Cause
+
+`run` in `crates/ferro/src/packages/backup.rs` writes the closing count before it looks at `failures`, and the first line has the store's position and `complete` from before the read. So nothing in the draft says that records are missing. The restore notes that position as had, and calls `markcomplete`. `Origin::includes` then holds for every earlier backup.
+
+## What would fix it
+
+To end such a draft without its count, or with the number of failures, so that its restore notes nothing. That was not tried.
