@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-745 of 889 are fixed, and 10 are physical limits.
+745 of 890 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -26,6 +26,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One account's abandoned ladders can stop everybody's `sendrawtransaction`. ([Details](accounts-ended-records-stop-all-payments.md))
 - An account can fill the node's quota for armed records, by repeats with large witnesses. ([Details](armed-repeats-pass-an-accounts-quota.md))
 - At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
+- One builder can stop every node with one invalid empty block whose witness commitment is false. Call `invalidateblock` at each node, and do not restart one first, since it then refuses that call. ([Details](false-outline-stops-the-network.md))
 - One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
 - A stranger's questions can push a builder's stamps ahead, which voids its receipts or lets old ones pass for new. ([Details](questions-push-a-builders-stamps-ahead.md))
 - One account's forgery can take the place of another's remembered parent. Send parent and child together. ([Details](refused-child-proves-a-forged-parent.md))
@@ -259,6 +260,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [displaced-payment-is-not-offered-again](displaced-payment-is-not-offered-again.md) | 1 | broken promise, security | fixed |
 | [empty-batch-stops-a-builder](empty-batch-stops-a-builder.md) | 1 | crash or hang, security | fixed |
 | [events-take-gigabytes](events-take-gigabytes.md) | 1 | crash or hang, security | fixed |
+| [false-outline-stops-the-network](false-outline-stops-the-network.md) | 1 | security, crash or hang | **open** |
 | [forged-witness-enters-after-a-drain](forged-witness-enters-after-a-drain.md) | 1 | security, broken promise | fixed |
 | [heavy-twin-replaces-a-remembered-parent](heavy-twin-replaces-a-remembered-parent.md) | 1 | security | fixed |
 | [locked-parent-fires-anothers-armed-claim](locked-parent-fires-anothers-armed-claim.md) | 1 | security | **open** |
