@@ -8,11 +8,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-745 of 890 are fixed, and 10 are physical limits.
+745 of 894 are fixed, and 10 are physical limits.
 
 ## Open
 
+- A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves. ([Details](abandonarmed-and-a-kill-lose-a-fired-justice.md))
+- If a lone node's disk fails during an arming (-20), the slot's old state can still fire, and after a restart the new one is acknowledged. Look for the old state in the pool before you revoke it. ([Details](arming-in-doubt-hides-a-public-state.md))
 - If a backup fails on a damaged record, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`. ([Details](failed-backup-passes-for-whole.md))
+- If a slot's state fires because its parent is pooled, and its lone node is killed before that is written, the next state can be acknowledged just after the start. Arm a close only on a confirmed funding. ([Details](kill-hides-a-states-firing.md))
 - An old copy of the whole data directory passes for complete, and fires its old states. ([Details](old-data-directory-passes-for-complete.md))
 - A child that is sent again after its remembered parent was forgotten counts as a new call, and can end later records. ([Details](repeat-without-its-remembered-parent-is-a-new-call.md))
 - After over 64 bumps, the first ladder ends the latest if it is sent again. ([Details](resent-ladder-ends-its-bump-after-64.md))
@@ -58,6 +61,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
 - At a full relay, a saved parent cannot be spent if its remainder has a member under the minimum feerate. ([Details](cheap-member-hides-a-saved-parent.md))
 - A damaged node can refuse a slot's latest state, and fire the older one at `markcomplete`. Abandon the older state first. ([Details](damaged-node-refuses-the-latest-state.md))
+- After a lone node's -20, the status and `abandonpackage` say -5, although a kill can still bring the package back. Save something else there before you rely on that answer. ([Details](denied-payment-in-doubt-comes-back.md))
 - A group whose data directories are all emptied says that it is healthy, and denies what it had saved. ([Details](emptied-group-passes-for-new.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
@@ -152,11 +156,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
+| [abandonarmed-and-a-kill-lose-a-fired-justice](abandonarmed-and-a-kill-lose-a-fired-justice.md) | 1 | lost data | **open** |
 | [abandonarmed-ends-a-groups-fired-justice](abandonarmed-ends-a-groups-fired-justice.md) | 1 | lost data | fixed |
 | [abandonarmed-ends-a-later-arming](abandonarmed-ends-a-later-arming.md) | 1 | lost data | fixed |
 | [abandoned-bump-takes-a-live-records-parent](abandoned-bump-takes-a-live-records-parent.md) | 1 | lost data | fixed |
 | [armed-justice-is-dropped-for-an-older-payment](armed-justice-is-dropped-for-an-older-payment.md) | 1 | lost data | fixed |
 | [arming-again-after-firing-is-dropped](arming-again-after-firing-is-dropped.md) | 1 | lost data | fixed |
+| [arming-in-doubt-hides-a-public-state](arming-in-doubt-hides-a-public-state.md) | 1 | lost data, wrong answer | **open** |
 | [arming-in-doubt-lands-out-of-order](arming-in-doubt-lands-out-of-order.md) | 1 | lost data | fixed |
 | [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | fixed |
 | [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | fixed |
@@ -183,6 +189,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | fixed |
 | [group-undoes-its-stand-ins-calls](group-undoes-its-stand-ins-calls.md) | 1 | lost data | fixed |
 | [heartbeat-makes-a-returning-member-pay](heartbeat-makes-a-returning-member-pay.md) | 1 | lost data | fixed |
+| [kill-hides-a-states-firing](kill-hides-a-states-firing.md) | 1 | lost data, wrong answer | **open** |
 | [ladder-armed-for-a-timelock-is-already-late](ladder-armed-for-a-timelock-is-already-late.md) | 1 | lost data | fixed |
 | [ladder-in-doubt-ends-its-acknowledged-bump](ladder-in-doubt-ends-its-acknowledged-bump.md) | 1 | lost data | fixed |
 | [late-batch-abandons-a-later-submission](late-batch-abandons-a-later-submission.md) | 1 | lost data | fixed |
@@ -488,6 +495,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [dead-builder-shows-a-beaten-payment](dead-builder-shows-a-beaten-payment.md) | 2 | wrong answer | fixed |
 | [dead-builders-last-answer-still-counts](dead-builders-last-answer-still-counts.md) | 2 | wrong answer | fixed |
 | [delivered-counts-unpublished-builders](delivered-counts-unpublished-builders.md) | 2 | wrong answer | fixed |
+| [denied-payment-in-doubt-comes-back](denied-payment-in-doubt-comes-back.md) | 2 | wrong answer | **open** |
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
