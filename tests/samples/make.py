@@ -189,6 +189,24 @@ def anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo:
     return member
 
 
+def back_up(program: str, node: Node, file: Path) -> None:
+    target = ["--url", node.entry["rpc"], "--auth", node.entry["auth"]]
+    subprocess.run([program, "packages", "backup", *target, file], check=True)
+
+
+def pack(network: Network, backups: list[str], name: str) -> None:
+    """Kills the nodes, and keeps their directories, their keys and the files beside those."""
+    time.sleep(20)  # The chain is written a while after it is validated.
+    paths = [network.dir / file for file in ("expected.json", "network.toml", *backups)]
+    for node in network.nodes:
+        node.kill()
+        home = network.dir / node.entry["name"]
+        paths += [*sorted(home.glob("node.key*")), home / "data"]
+    with tarfile.open(HERE / f"{name}.tar.gz", "w:gz") as archive:
+        for path in paths:
+            archive.add(path, path.relative_to(network.dir), filter=anonymous)
+
+
 def main(program: str, release: str) -> None:
     os.environ["FERRO"] = program
     network = Network(nodes=3)
@@ -200,18 +218,10 @@ def main(program: str, release: str) -> None:
         story.save_records()
         story.leave_small_files()
         (network.dir / "expected.json").write_text(json.dumps(story.expected(), indent=1))
-        files = ["expected.json", "network.toml"]
-        if story.offers("packages"):
-            target = ["--url", story.relay.entry["rpc"], "--auth", story.relay.entry["auth"]]
-            subprocess.run([program, "packages", "backup", *target, network.dir / "backup.jsonl"], check=True)
-            files.append("backup.jsonl")
-        time.sleep(20)  # The chain is written a while after it is validated.
-        for node in nodes:
-            node.kill()
-            files += [f"{node.entry['name']}/{name}" for name in ("node.key", "data")]
-        with tarfile.open(HERE / f"{release}.tar.gz", "w:gz") as archive:
-            for name in files:
-                archive.add(network.dir / name, name, filter=anonymous)
+        backups = ["backup.jsonl"] if story.offers("packages") else []
+        for file in backups:
+            back_up(program, story.relay, network.dir / file)
+        pack(network, backups, release)
 
 
 if __name__ == "__main__":

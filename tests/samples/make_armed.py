@@ -5,13 +5,11 @@
 
 import json
 import os
-import subprocess
 import sys
-import tarfile
 import time
 from typing import Any
 
-from make import HERE, anonymous  # It also puts the client on the path.
+from make import back_up, pack  # It also puts the client on the path.
 
 from ferro import FAUCET_ADDRESS, Gateway, Network, Node, Tx, coin, until  # isort: skip
 
@@ -115,16 +113,9 @@ def main(program: str, release: str) -> None:
             for name, (node, first) in servers.items():
                 expected[name]["parts"] = leave_parts(builder, node, first + 50, *children[name])
         (network.dir / "expected.json").write_text(json.dumps(expected, indent=1))
-        for node, name in ((lone, "backup.jsonl"), (members[0], "group.jsonl")):
-            target = ["--url", node.entry["rpc"], "--auth", node.entry["auth"]]
-            subprocess.run([program, "packages", "backup", *target, network.dir / name], check=True)
-        time.sleep(20)  # The chain is written a while after it is validated.
-        for node in nodes:
-            node.kill()
-        homes = [f"{node.entry['name']}/{name}" for node in nodes for name in ("node.key", "data")]
-        with tarfile.open(HERE / f"{release}-armed.tar.gz", "w:gz") as archive:
-            for name in ("expected.json", "backup.jsonl", "group.jsonl", "network.toml", *homes):
-                archive.add(network.dir / name, name, filter=anonymous)
+        back_up(program, lone, network.dir / "backup.jsonl")
+        back_up(program, members[0], network.dir / "group.jsonl")
+        pack(network, ["backup.jsonl", "group.jsonl"], f"{release}-armed")
 
 
 if __name__ == "__main__":

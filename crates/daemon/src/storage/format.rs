@@ -11,8 +11,8 @@ use crate::StartError;
 
 const FILE: &str = "format";
 /// Raise the number in any release that stores what the release before it cannot read.
-const FORMAT: &[u8] = b"ferro data 3\n";
-const EARLIER: [&[u8]; 2] = [b"ferro data 1\n", b"ferro data 2\n"];
+const FORMAT: &[u8] = b"ferro data 4\n";
+const EARLIER: [&[u8]; 3] = [b"ferro data 1\n", b"ferro data 2\n", b"ferro data 3\n"];
 
 /// The file, which a full disk may refuse at the start.
 pub(super) struct Format {

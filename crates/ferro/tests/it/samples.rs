@@ -184,6 +184,11 @@ fn the_directories_of_f7429a71_open_whole() {
     opens_whole("f7429a71");
 }
 
+#[test]
+fn the_directories_of_d8508d99_open_whole() {
+    opens_whole("d8508d99");
+}
+
 /// The new coins are named by SipHash, while the old blocks still have their outputs in the old pages.
 #[test]
 fn the_coins_of_070efa2_can_be_made_again_from_its_blocks() {
@@ -217,4 +222,9 @@ fn a_backup_of_5c6418f6_restores_whole() {
 #[test]
 fn a_backup_of_f7429a71_restores_whole() {
     restores_whole("f7429a71");
+}
+
+#[test]
+fn a_backup_of_d8508d99_restores_whole() {
+    restores_whole("d8508d99");
 }

@@ -25,9 +25,12 @@ fn the_ledger_leaves_what_each_release_had_left() {
         "6cbef27b-armed",
         "f7429a71",
         "f7429a71-armed",
+        "d8508d99",
+        "d8508d99-armed",
     ];
     let files = releases.map(|release| (release, "backup.jsonl"));
-    for (release, file) in files.into_iter().chain([("f7429a71-armed", "group.jsonl")]) {
+    let of_groups = ["f7429a71-armed", "d8508d99-armed"].map(|release| (release, "group.jsonl"));
+    for (release, file) in files.into_iter().chain(of_groups) {
         let (exports, mut audit) = (backup(release, file), Audit::default());
         assert!(exports.len() >= 5, "{release}");
         // A row that has ended may be seen once.

@@ -60,7 +60,7 @@ def format_is_raised_before_new_rows_are_acknowledged():
             arm(relay, channel(1)[1], 1)
             relay.kill()
             written = (relay.data / "format").read_bytes()[:12]
-            check(written == b"ferro data 3", f"`format` is {written}")
+            check(written == b"ferro data 4", f"`format` is {written}")
 
 
 @case

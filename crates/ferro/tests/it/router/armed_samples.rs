@@ -12,9 +12,10 @@ use crate::samples::{is_pooled, packages, state, unpack};
 const SAMPLE: &str = "5c6418f6-armed";
 /// The same calls, in the first form of `ferro data 2`.
 const STAMPED: &str = "6cbef27b-armed";
-/// It also has [`Parts`], and a backup of its group.
-const WITH_PARTS: &str = "f7429a71-armed";
-const FLAGS: &str = "--nodes 5 --builders 1 --group 3";
+/// These also have [`Parts`], and a backup of their group.
+const WITH_PARTS: [&str; 2] = ["f7429a71-armed", "d8508d99-armed"];
+const ALL: [&str; 4] = [SAMPLE, STAMPED, WITH_PARTS[0], WITH_PARTS[1]];
+pub const FLAGS: &str = "--nodes 5 --builders 1 --group 3";
 
 #[derive(Deserialize)]
 struct Expected {
@@ -81,7 +82,7 @@ fn check(network: &Network, nodes: &[Node], stored: &Stored) {
 
 #[test]
 fn a_lone_node_of_each_release_keeps_its_armed_records_and_watches() {
-    for sample in [SAMPLE, STAMPED, WITH_PARTS] {
+    for sample in ALL {
         let (dir, Expected { lone, .. }) = unpack(sample);
         let network = Network::continue_in(dir, FLAGS);
         check(&network, &network[1..2], &lone);
@@ -90,7 +91,7 @@ fn a_lone_node_of_each_release_keeps_its_armed_records_and_watches() {
 
 #[test]
 fn a_group_of_each_release_keeps_them_and_refills_an_empty_member() {
-    for sample in [SAMPLE, STAMPED, WITH_PARTS] {
+    for sample in ALL {
         let (dir, Expected { group, .. }) = unpack(sample);
         fs::remove_dir_all(dir.path().join("relay-4/data")).unwrap();
         let network = Network::continue_in(dir, FLAGS);
@@ -100,26 +101,30 @@ fn a_group_of_each_release_keeps_them_and_refills_an_empty_member() {
 
 #[test]
 fn a_backup_of_each_release_restores_them() {
-    for sample in [SAMPLE, STAMPED, WITH_PARTS] {
+    for sample in ALL {
         let (dir, Expected { lone, .. }) = unpack(sample);
         fs::remove_dir_all(dir.path().join("relay-1/data")).unwrap();
         let network = Network::continue_in(dir, FLAGS);
         network.until_all("the tip", |node| node.answers() && node.tip() == network[0].tip());
         packages(&network, &["restore"], "backup.jsonl");
+        network[1].call("markcomplete", json!([]));
         check(&network, &network[1..2], &lone);
     }
 }
 
 #[test]
-fn a_backup_of_a_group_of_f7429a71_restores_them_at_a_lone_node() {
-    let (dir, Expected { group, .. }) = unpack(WITH_PARTS);
-    for relay in 1..=4 {
-        fs::remove_dir_all(dir.path().join(format!("relay-{relay}/data"))).unwrap();
+fn a_backup_of_a_group_restores_them_at_a_lone_node() {
+    for sample in WITH_PARTS {
+        let (dir, Expected { group, .. }) = unpack(sample);
+        for relay in 1..=4 {
+            fs::remove_dir_all(dir.path().join(format!("relay-{relay}/data"))).unwrap();
+        }
+        let network = Network::continue_in(dir, FLAGS);
+        until("the tip", || network[1].answers() && network[1].tip() == network[0].tip());
+        packages(&network, &["restore"], "group.jsonl");
+        network[1].call("markcomplete", json!([]));
+        check(&network, &network[1..2], &group);
     }
-    let network = Network::continue_in(dir, FLAGS);
-    until("the tip", || network[1].answers() && network[1].tip() == network[0].tip());
-    packages(&network, &["restore"], "group.jsonl");
-    check(&network, &network[1..2], &group);
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod operating;
 mod reads;
 mod returns;
 mod risks;
+mod slot_samples;
 mod slots;
 mod spends;
 mod ungrouped;
