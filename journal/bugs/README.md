@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-745 of 894 are fixed, and 10 are physical limits.
+745 of 895 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -23,6 +23,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
 - A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
+- A record that is armed while reads of `chain/` fail can take a confirmed parent for missing, and then never fires. Arm again what you armed during such a fault. ([Details](unreadable-coins-put-an-arming-to-sleep.md))
 - An account can fill memory and disk with tombstones, and push out those of others. ([Details](account-fills-the-node-with-tombstones.md))
 - One account can publish a transaction that another was refused for its fee in the last ten minutes. ([Details](account-publishes-anothers-refused-transaction.md))
 - At a full relay, pins that the builders refuse can start another account's ladder on its top rung. ([Details](accounts-doomed-pins-raise-anothers-ladder.md))
@@ -250,6 +251,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [trailing-leader-takes-the-state-after-a-public-one](trailing-leader-takes-the-state-after-a-public-one.md) | 1 | lost data, wrong answer | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
 | [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | fixed |
+| [unreadable-coins-put-an-arming-to-sleep](unreadable-coins-put-an-arming-to-sleep.md) | 1 | lost data, broken promise | **open** |
 | [unrelated-damage-revives-a-disarmed-record](unrelated-damage-revives-a-disarmed-record.md) | 1 | lost data | fixed |
 | [unstamped-backup-outranks-a-later-one](unstamped-backup-outranks-a-later-one.md) | 1 | lost data, broken promise | fixed |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
