@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-745 of 895 are fixed, and 10 are physical limits.
+745 of 902 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -67,6 +67,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
 - A full relay shows a saved payment's coin as unspent once only its child has been replaced. ([Details](full-relay-hides-a-payment-whose-child-lost.md))
+- A quiet gateway stays `ok` after its members were given certificates that it does not trust, and then fails at the first burst of calls. After a renewal, run `ferro gateway --check`. ([Details](gateway-is-ok-on-its-old-connections.md))
 - A gateway with accounts and only the members' wallet password is healthy, although every account's call gets -28. ([Details](gateway-is-ok-while-no-account-can-call.md))
 - Key files that were copied before the first payment hide a later loss of the disk. ([Details](key-files-from-the-install-hide-a-loss.md))
 - At a gateway, a delayed call can bring back a package's earlier deadline and label. ([Details](late-call-undoes-a-packages-deadline.md))
@@ -80,6 +81,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
 - Restoring an old backup marks a node complete, so it denies what it acknowledged later. Have wallets send everything again. ([Details](restore-of-an-older-backup-says-complete.md))
 - Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
+- `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
 - After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
 - Among very many records, a slot can refuse its next state for an unrelated payment. ([Details](unrelated-record-freezes-a-slot.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
@@ -106,6 +108,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
 - A ladder whose fee coin was lately refused for its fee goes on climbing after its commitment has confirmed. ([Details](remembered-parent-changes-a-ladders-goal.md))
+- A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
 - Arming again without `funding` takes a record out of its channel, so `abandonarmed` misses it. Always pass `funding`. ([Details](repeat-takes-a-record-out-of-its-channel.md))
 - A restore can offer a state that had fired, beside a higher one of its slot. ([Details](restore-brings-back-a-fired-lower-state.md))
 - A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses. ([Details](saturated-builder-does-not-recover.md))
@@ -119,7 +122,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again. ([Details](lost-bump-leaves-nothing-offered.md))
 - One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
 - An account that reaches its own quota sets off the alert for a failing disk. ([Details](accounts-quota-pages-for-the-disk.md))
+- If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
 - In a slow group, two bumps in one batch can leave the label and deadline from before the batch. ([Details](batch-in-a-slow-group-keeps-an-old-label.md))
+- With `--config` or `--dir`, a command ignores `--auth` and acts as the operator. To act for an account, name the server by `--url`. ([Details](command-ignores-its-auth.md))
 - `listatrisk` can give a `feerate` of null. ([Details](dormant-record-is-listed-without-a-feerate.md))
 - Electrum's `testmempoolaccept` can allow two transactions that meet only in the pool, and exclude each other. ([Details](dry-run-judges-relatives-apart.md))
 - Electrum's `testmempoolaccept` refuses a sound parent for its child's fault. ([Details](electrum-dry-run-refuses-a-sound-parent.md))
@@ -148,9 +153,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A relay keeps an upstream that withholds everything and claims a high floor, so its pool trails by up to 3.5 s. ([Details](one-high-floor-excuses-a-withholding-upstream.md))
 - The plugin can send a child before its parent, so that it is refused. ([Details](plugin-reorders-broadcasts.md))
 - Gossip can split a package whose child outbids its conflicts only with a relative's fee, and builders then refuse that child. Let each child pay for its own conflicts. ([Details](relays-split-a-package.md))
+- If a lone node's restore is cut short at its last call, a second restore exits 0 with "Restored nothing", and the node stays incomplete. Add `--merge`, or call `markcomplete`. ([Details](repeated-restore-leaves-the-node-incomplete.md))
 - A kill between a climb and its write brings back the lower rung, until the ladder meets its rival again. ([Details](rung-is-lost-on-a-sound-disk.md))
 - Without a courier or carriers, a stranger's child can stop a payment's gossip. ([Details](small-number-child-stops-its-parents-gossip.md))
 - Thousands of payments during a splice make the plugin's penalties and closes seconds late. ([Details](splice-makes-arming-quadratic.md))
+- If a server cannot read its renewed key, `sudo ferro status` says only that the certificate is not the one that the settings name. The log has the reason. ([Details](status-hides-why-a-renewal-is-refused.md))
 - A node that has heard no builder since its start cannot be backed up. ([Details](waiting-node-cannot-be-backed-up.md))
 
 ## All
@@ -525,6 +532,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-ends-on-a-late-members-event](gateway-ends-on-a-late-members-event.md) | 2 | wrong answer | fixed |
 | [gateway-forgets-a-parent-with-dust](gateway-forgets-a-parent-with-dust.md) | 2 | wrong answer | fixed |
 | [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | fixed |
+| [gateway-is-ok-on-its-old-connections](gateway-is-ok-on-its-old-connections.md) | 2 | wrong answer | **open** |
 | [gateway-is-ok-while-no-account-can-call](gateway-is-ok-while-no-account-can-call.md) | 2 | wrong answer | **open** |
 | [gateway-keeps-an-unheard-members-last-word](gateway-keeps-an-unheard-members-last-word.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
@@ -600,6 +608,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [spare-certificate-fails-a-sound-node](spare-certificate-fails-a-sound-node.md) | 2 | wrong answer | fixed |
 | [spend-confirms-between-two-pages](spend-confirms-between-two-pages.md) | 2 | wrong answer | fixed |
 | [stale-relay-refuses-for-confirmed-dust](stale-relay-refuses-for-confirmed-dust.md) | 2 | wrong answer | fixed |
+| [status-is-ok-with-a-nameless-or-lapsed-chain](status-is-ok-with-a-nameless-or-lapsed-chain.md) | 2 | wrong answer | **open** |
 | [status-is-ok-with-an-expired-certificate](status-is-ok-with-an-expired-certificate.md) | 2 | wrong answer | fixed |
 | [status-misses-a-newer-armed-record](status-misses-a-newer-armed-record.md) | 2 | wrong answer | fixed |
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | fixed |
@@ -737,6 +746,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [relay-refuses-rescues-once-its-link-is-back](relay-refuses-rescues-once-its-link-is-back.md) | 2 | broken promise | **open** |
 | [remembered-parent-changes-a-ladders-goal](remembered-parent-changes-a-ladders-goal.md) | 2 | broken promise | **open** |
 | [renewal-that-leaves-its-authority-is-taken](renewal-that-leaves-its-authority-is-taken.md) | 2 | broken promise | fixed |
+| [renewal-with-an-address-as-a-name-is-taken](renewal-with-an-address-as-a-name-is-taken.md) | 2 | broken promise | **open** |
 | [repeat-hides-a-beaten-payment](repeat-hides-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [repeat-hides-a-remainder-from-its-abandonment](repeat-hides-a-remainder-from-its-abandonment.md) | 2 | broken promise | fixed |
 | [repeat-takes-a-record-out-of-its-channel](repeat-takes-a-record-out-of-its-channel.md) | 2 | broken promise | **open** |
@@ -803,6 +813,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [abandonment-of-an-armed-record-misjudges-its-batch](abandonment-of-an-armed-record-misjudges-its-batch.md) | 3 | wrong answer | fixed |
 | [account-keeps-the-operators-status-failing](account-keeps-the-operators-status-failing.md) | 3 | wrong answer | **open** |
 | [accounts-quota-pages-for-the-disk](accounts-quota-pages-for-the-disk.md) | 3 | wrong answer | **open** |
+| [authority-of-the-same-name-fails-a-sound-node](authority-of-the-same-name-fails-a-sound-node.md) | 3 | wrong answer | **open** |
 | [backup-at-a-bump-offers-the-beaten-parent](backup-at-a-bump-offers-the-beaten-parent.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
 | [batch-in-a-slow-group-keeps-an-old-label](batch-in-a-slow-group-keeps-an-old-label.md) | 3 | wrong answer | **open** |
@@ -813,6 +824,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [call-that-was-not-run-counts-as-refused](call-that-was-not-run-counts-as-refused.md) | 3 | wrong answer | fixed |
 | [cheaper-bump-passes-after-a-reorganization](cheaper-bump-passes-after-a-reorganization.md) | 3 | wrong answer | fixed |
 | [clock-orders-two-armings](clock-orders-two-armings.md) | 3 | wrong answer | fixed |
+| [command-ignores-its-auth](command-ignores-its-auth.md) | 3 | wrong answer | **open** |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-large-ancestor-goes-unseen](conflict-of-a-large-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-pruned-parent-goes-unseen](conflict-of-a-pruned-parent-goes-unseen.md) | 3 | wrong answer | fixed |
@@ -1012,6 +1024,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [remounted-disk-has-no-reserve](remounted-disk-has-no-reserve.md) | 3 | broken promise | fixed |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
 | [repeat-of-a-confirmed-package-loses-its-priority](repeat-of-a-confirmed-package-loses-its-priority.md) | 3 | broken promise | fixed |
+| [repeated-restore-leaves-the-node-incomplete](repeated-restore-leaves-the-node-incomplete.md) | 3 | broken promise | **open** |
 | [rescue-waits-behind-a-burst-of-payments](rescue-waits-behind-a-burst-of-payments.md) | 3 | broken promise | fixed |
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [restarted-builder-forgets-a-carried-payment](restarted-builder-forgets-a-carried-payment.md) | 3 | broken promise | fixed |
@@ -1040,6 +1053,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |
 | [starved-builders-make-payments-late](starved-builders-make-payments-late.md) | 3 | broken promise | fixed |
+| [status-hides-why-a-renewal-is-refused](status-hides-why-a-renewal-is-refused.md) | 3 | broken promise | **open** |
 | [stray-file-stops-the-electrum-server](stray-file-stops-the-electrum-server.md) | 3 | broken promise | fixed |
 | [template-waits-behind-block-searches](template-waits-behind-block-searches.md) | 3 | broken promise | fixed |
 | [trickled-uploads-hold-up-a-large-rescue](trickled-uploads-hold-up-a-large-rescue.md) | 3 | broken promise | fixed |

@@ -1,8 +1,10 @@
 """What a backup leaves when it fails, and what a restore makes of that."""
+import json
 import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from ferro import Tx, coin
-from harness import Net, need, wait
+from harness import Net, Node, happens, need, spawn, wait
 from storage import arm, channel, done, flip, packages, pair, state
 from verdicts import reporting_case
 
@@ -33,3 +35,34 @@ def restore_of_a_failed_backup_does_not_hide_the_whole_one(is_trigger: bool) -> 
         return (f"the restores say {[(it.returncode, it.stdout.strip()) for it in said]}. The justice is {found}, and the builder "
                 f"{'has' if builder.holds(justice) else 'lacks'} it after the cheat. /health is {health}. The next backup exits "
                 f"{again.returncode}, and {'keeps' if justice.txid in whole.read_text() else 'overwrites'} the only copy")
+
+
+def stop_before(word: bytes, node: Node) -> int:
+    """A port that passes requests on to `node`, and closes the connection at one that has `word`."""
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            if word not in (body := self.rfile.read(int(self.headers["content-length"]))):
+                reply = json.dumps(node.http("POST", "/", body)[1]).encode()
+                self.wfile.write(b"HTTP/1.0 200 OK\r\ncontent-length: %d\r\nconnection: close\r\n\r\n%s" % (len(reply), reply))
+    server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    node.net.closers.append(server.shutdown)
+    spawn(server.serve_forever)
+    return server.server_port
+
+
+@reporting_case
+def repeat_of_a_restore_that_was_cut_short_completes_the_node(is_trigger: bool) -> str | None:
+    """The connection breaks, and the restore is run again. The trigger is that it broke at the last call, and not at the one before."""
+    with Net(relays=1) as (builder, relay):
+        pair(builder, relay)
+        arm(relay, channel(1)[1], 1)
+        done(packages(relay, "backup", file := relay.dir / "packages.jsonl"))
+        relay.wipe()
+        relay.again().reaches(1)
+        port = stop_before(b"markcomplete" if is_trigger else b"restored", relay)
+        packages(relay, "restore", file, "--url", f"http://127.0.0.1:{port}")
+        need(relay.health()[0] == 503, "the first restore was not cut short")
+        said = done(packages(relay, "restore", file))
+        if happens(lambda: relay.health()[0] == 200, 5):
+            return None
+        return f"the second restore exits 0 with {said!r}, and /health stays 503 with {relay.health()[1]['warnings']}"
