@@ -32,7 +32,7 @@ def close_fires(is_unreadable: bool) -> bool:
         need(all(disk.hits(rule) for rule in rules), "no read failed")
         time.sleep(8)  # it restarts itself meanwhile
         need(was_armed or soon(is_armed), "the close was refused")
-        builder.mine(4)
+        [builder.block() for _ in range(4)]  # empty, so that the close stays in the pool
         need(soon(lambda: relay.getblockcount() == 16, 30), "the relay did not recover")
         need(state(relay, close) != -5, "the close is unknown")
         return soon(lambda: builder.holds(close), 10)
