@@ -35,7 +35,7 @@ The census has the exit, but no attack, no block and no feed. The storm is the m
 **About a third of what came in the storm was an echo**, by the bold rows of delivery. The ladder's hidden pin is submitted at all 40 builders, five times a second, and is outbid at once. Each builder saved it, and offered it to its 39 fellows in every round until the next block.
 Those paused its links for the waste, so it tried carriers too. No census had a client at a builder, and we had guessed at the bump loops. Hence:
 
-5. **One of many builders sends nothing again while a rival keeps it out of its own pool.** Gossip shows its fellows that rival.
+5. **One of many builders sends nothing again while a rival keeps it out of its own pool.** Gossip shows its fellows that rival. That [proved false](bugs/local-pin-silences-a-builders-own-package.md), and it now only skips every other round.
 6. **A builder whose payments have waited for its processor for 1.5 s sheds too**: followers, audits, and the offers to and from relays. None begins while a third are strained, since relays need some to follow.
 
 ## What each gains

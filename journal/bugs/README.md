@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-745 of 902 are fixed, and 10 are physical limits.
+750 of 902 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -32,12 +32,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
 - One builder can stop every node with one invalid empty block whose witness commitment is false. Call `invalidateblock` at each node, and do not restart one first, since it then refuses that call. ([Details](false-outline-stops-the-network.md))
 - One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
-- A stranger's questions can push a builder's stamps ahead, which voids its receipts or lets old ones pass for new. ([Details](questions-push-a-builders-stamps-ahead.md))
 - One account's forgery can take the place of another's remembered parent. Send parent and child together. ([Details](refused-child-proves-a-forged-parent.md))
 - One account's padded copy of a pooled transaction has others' children of it refused as too large. ([Details](remembered-twin-makes-anothers-child-too-large.md))
 - An account can fill the node's quota for open records, by submitting its fired ladders again. ([Details](resent-firings-pass-an-accounts-quota.md))
 - An account can fill the disk with ladders whose first rung has confirmed. ([Details](settled-records-let-an-account-fill-the-disk.md))
-- A stranger can leave a pin at a relay that never reaches a builder, and so costs nothing. ([Details](small-number-parcel-is-a-free-pin.md))
 - An `abandonarmed` just as a timed close comes due frees its slot, although the close has been sent. Do not disarm a close near its locktime. ([Details](abandonarmed-frees-a-slot-whose-state-is-public.md))
 - Two accounts' ladders for one commitment outbid each other if their lists of parents differ. ([Details](accounts-bid-for-one-commitment.md))
 - After many bumps of a fired close, its slot accepts the next state while the old one is still offered. Never revoke a state that has fired. ([Details](bumps-free-a-fired-states-slot.md))
@@ -45,7 +43,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
 - An armed justice does not fire once the pooled parent of its fee coin has been evicted. Submit that parent yourself. ([Details](justice-sleeps-once-its-pooled-fee-coin-is-evicted.md))
 - A group without a leader does not outbid a ladder's rival until the deadline, so a cheap rival can confirm. ([Details](leaderless-ladder-loses-to-a-cheap-rival.md))
-- With ten or more builders, a rival at one builder keeps that builder's own package from all the others. Use a relay. ([Details](local-pin-silences-a-builders-own-package.md))
 - At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
 - A member that missed over 64 bumps of a payment offers that payment again with its child. ([Details](member-that-missed-many-bumps-offers-a-beaten-payment.md))
 - A superseded ladder that is sent again outbids the package that superseded it. ([Details](resent-ladder-outbids-its-own-bump.md))
@@ -114,7 +111,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses. ([Details](saturated-builder-does-not-recover.md))
 - On a full disk, armings in new slots use up the reserve for bumps and abandonments. ([Details](slots-use-up-the-reserve-for-bumps.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
-- Relays do not see a pooled spend that has a small number in a signature script until it confirms. ([Details](small-number-spend-is-hidden-from-relays.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
 - With 900,000 armed channels, a timed close can be 20 s late after a restart or a reorganization. ([Details](timed-close-waits-for-a-walk-over-all-channels.md))
 - Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
@@ -155,7 +151,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Gossip can split a package whose child outbids its conflicts only with a relative's fee, and builders then refuse that child. Let each child pay for its own conflicts. ([Details](relays-split-a-package.md))
 - If a lone node's restore is cut short at its last call, a second restore exits 0 with "Restored nothing", and the node stays incomplete. Add `--merge`, or call `markcomplete`. ([Details](repeated-restore-leaves-the-node-incomplete.md))
 - A kill between a climb and its write brings back the lower rung, until the ladder meets its rival again. ([Details](rung-is-lost-on-a-sound-disk.md))
-- Without a courier or carriers, a stranger's child can stop a payment's gossip. ([Details](small-number-child-stops-its-parents-gossip.md))
 - Thousands of payments during a splice make the plugin's penalties and closes seconds late. ([Details](splice-makes-arming-quadratic.md))
 - If a server cannot read its renewed key, `sudo ferro status` says only that the certificate is not the one that the settings name. The log has the reason. ([Details](status-hides-why-a-renewal-is-refused.md))
 - A node that has heard no builder since its start cannot be backed up. ([Details](waiting-node-cannot-be-backed-up.md))
@@ -288,7 +283,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-host-takes-every-outbound-slot](one-host-takes-every-outbound-slot.md) | 1 | security | fixed |
 | [one-report-sets-the-price](one-report-sets-the-price.md) | 1 | wrong answer, security | fixed |
 | [plugin-password-is-shown-to-readers](plugin-password-is-shown-to-readers.md) | 1 | security | fixed |
-| [questions-push-a-builders-stamps-ahead](questions-push-a-builders-stamps-ahead.md) | 1 | security | **open** |
+| [questions-push-a-builders-stamps-ahead](questions-push-a-builders-stamps-ahead.md) | 1 | security | fixed |
 | [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |
 | [refused-child-proves-a-forged-parent](refused-child-proves-a-forged-parent.md) | 1 | security | **open** |
 | [remembered-twin-makes-anothers-child-too-large](remembered-twin-makes-anothers-child-too-large.md) | 1 | security | **open** |
@@ -300,7 +295,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [second-rival-is-never-told](second-rival-is-never-told.md) | 1 | security, broken promise | fixed |
 | [settled-records-let-an-account-fill-the-disk](settled-records-let-an-account-fill-the-disk.md) | 1 | security | **open** |
 | [short-batches-swell-a-hundredfold](short-batches-swell-a-hundredfold.md) | 1 | security, crash or hang | fixed |
-| [small-number-parcel-is-a-free-pin](small-number-parcel-is-a-free-pin.md) | 1 | security | **open** |
+| [small-number-parcel-is-a-free-pin](small-number-parcel-is-a-free-pin.md) | 1 | security | fixed |
 | [spends-of-a-waiting-record-hang-the-node](spends-of-a-waiting-record-hang-the-node.md) | 1 | security, crash or hang | fixed |
 | [stranger-holds-a-node-back](stranger-holds-a-node-back.md) | 1 | crash or hang, security | fixed |
 | [strangers-shut-out-an-electrum-broadcast](strangers-shut-out-an-electrum-broadcast.md) | 1 | security | fixed |
@@ -413,7 +408,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [leaderless-ladder-loses-to-a-cheap-rival](leaderless-ladder-loses-to-a-cheap-rival.md) | 1 | broken promise | **open** |
 | [leaderless-member-raises-a-parked-ladder](leaderless-member-raises-a-parked-ladder.md) | 1 | broken promise | fixed |
 | [leaders-ladder-outbids-a-followers-parked-bump](leaders-ladder-outbids-a-followers-parked-bump.md) | 1 | broken promise | fixed |
-| [local-pin-silences-a-builders-own-package](local-pin-silences-a-builders-own-package.md) | 1 | broken promise | **open** |
+| [local-pin-silences-a-builders-own-package](local-pin-silences-a-builders-own-package.md) | 1 | broken promise | fixed |
 | [lone-node-cannot-settle-an-abandonment](lone-node-cannot-settle-an-abandonment.md) | 1 | broken promise | **open** |
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | **open** |
@@ -769,7 +764,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slots-use-up-the-reserve-for-bumps](slots-use-up-the-reserve-for-bumps.md) | 2 | broken promise | **open** |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
 | [small-number-record-is-never-offered](small-number-record-is-never-offered.md) | 2 | broken promise | fixed |
-| [small-number-spend-is-hidden-from-relays](small-number-spend-is-hidden-from-relays.md) | 2 | broken promise | **open** |
+| [small-number-spend-is-hidden-from-relays](small-number-spend-is-hidden-from-relays.md) | 2 | broken promise | fixed |
 | [snapshot-hides-a-missed-close](snapshot-hides-a-missed-close.md) | 2 | broken promise | fixed |
 | [squeezed-builder-recovers-slowly](squeezed-builder-recovers-slowly.md) | 2 | broken promise | fixed |
 | [starting-node-withholds-fired-justices](starting-node-withholds-fired-justices.md) | 2 | broken promise | fixed |
@@ -1047,7 +1042,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-disk-stalls-the-main-loop](slow-disk-stalls-the-main-loop.md) | 3 | broken promise | fixed |
 | [slow-neighbour-is-taken-for-a-fork](slow-neighbour-is-taken-for-a-fork.md) | 3 | broken promise | fixed |
 | [slower-link-never-ends-the-pushes](slower-link-never-ends-the-pushes.md) | 3 | broken promise | fixed |
-| [small-number-child-stops-its-parents-gossip](small-number-child-stops-its-parents-gossip.md) | 3 | broken promise | **open** |
+| [small-number-child-stops-its-parents-gossip](small-number-child-stops-its-parents-gossip.md) | 3 | broken promise | fixed |
 | [splice-makes-arming-quadratic](splice-makes-arming-quadratic.md) | 3 | broken promise | **open** |
 | [stalls-put-off-a-survivors-deadline](stalls-put-off-a-survivors-deadline.md) | 3 | broken promise | fixed |
 | [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |

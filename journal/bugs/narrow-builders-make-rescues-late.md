@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a rehearsal on many machines
 - **Cases:** none
-- **Tests:** `lasting_losses_on_many_links_narrow_gossip_until_they_have_long_stopped`, `a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has`, `one_of_many_builders_sends_its_fellows_nothing_that_a_rival_keeps_out_of_its_own_pool`, `nor_does_it_while_one_fellow_has_yet_to_answer`, `a_narrow_one_hears_of_everything_soon_from_four_fellows_and_from_all_afterwards`
+- **Tests:** `lasting_losses_on_many_links_narrow_gossip_until_they_have_long_stopped`, `a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has`, `one_of_many_builders_skips_every_other_round_while_the_rival_in_a_refusal_stands`, `each_fellow_is_offered_a_loser_once_more_although_one_is_slow_to_answer`, `a_narrow_one_hears_of_everything_soon_from_four_fellows_and_from_all_afterwards`
 
 ## How it showed
 

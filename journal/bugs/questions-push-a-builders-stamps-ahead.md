@@ -1,15 +1,11 @@
 # questions-push-a-builders-stamps-ahead
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on delivery and the feed
 - **Cases:** `a_stranger_cannot_void_a_builders_receipts`, `a_carrier_cannot_pass_an_old_receipt_off_as_new`
-- **Tests:** none
-
-## Known issue
-
-A stranger's questions can push a builder's stamps ahead, which voids its receipts or lets old ones pass for new.
+- **Tests:** `no_flood_of_findings_drives_the_stamps_ahead_of_the_clock`, `a_loss_that_a_flood_leaves_out_is_a_lapse`
 
 ## How it showed
 
@@ -17,8 +13,14 @@ A stranger with six links, no fees and no more than its allowance for waste make
 
 ## Cause
 
-delivery/src/endpoint/signer.rs gives each lot of one asker's findings the next millisecond, and carries the highest stamp over to every asker. With over 96 refusals among its findings a lot has only 96, so 100,000 questions a second outrun the clock. Keep the order of statements in a counter of its own, or for each asker, and never sign a time that is ahead of the clock. The cause is proven: the stamps were read on the wire, and the same questions without the refusals do no harm. f7429a71 fails both cases too.
+Each statement for one asker took the next millisecond, and the highest stamp carried over to every asker. With over 96 refusals among its findings a statement had only 96, so 100,000 questions a second outran the clock. The stamps were read on the wire.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A batch has at most eight statements for each way back, so it takes at most 16 ms of stamps, and batches are 20 ms apart. The lead is so never over 32 ms. Each statement is filled to 1,024 findings or 96 refusals, whichever comes first. The oldest findings that do not fit are left out, and if one was a loss, the asker is told of a lapse.
+
+A counter for each asker lost: a carrier sees the asker's id, so it could still push its victim's stamps ahead. Queueing the rest lost too, since nothing would bound that queue.
+
+## Cost
+
+One asker gets at most 8,192 findings, or 768 refusals, by one way in a batch. It asks again for the rest. The wire is unchanged.

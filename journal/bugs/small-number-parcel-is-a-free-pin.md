@@ -1,15 +1,11 @@
 # small-number-parcel-is-a-free-pin
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on delivery and the feed
 - **Cases:** `a_pin_at_a_wallets_node_must_risk_its_fee`
-- **Tests:** none
-
-## Known issue
-
-A stranger can leave a pin at a relay that never reaches a builder, and so costs nothing.
+- **Tests:** `only_a_new_call_may_not_end_in_a_small_number`, `a_relay_sees_a_spend_that_the_builders_hold`
 
 ## How it showed
 
@@ -17,8 +13,14 @@ A stranger asks a wallet's node, with default settings, to carry a parcel to no 
 
 ## Cause
 
-relay/src/intake/judge.rs exempts every parcel from `check_unsaved`, also one that a relay was only asked to carry, and delivery/src/carrier.rs sends nothing on if `wanted` is empty. So a relay pools what no other node will take from it. Let a relay prove and carry such a parcel without pooling it, or drop the rule for gossip too. The cause is proven by the control. f7429a71 does not pool such a parcel.
+Every parcel was exempt from the rule against small numbers, also one that a relay was only asked to carry, and gossip was not. So a relay pooled what no other node would take from it.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+One policy holds for every way into a pool: gossip, the feed, pool sync and parcels all take such a script, as blocks do. Only a wallet's new call is refused. The pin so reaches the builders, and is paid for.
+
+A relay could instead have carried such a parcel without pooling it. That would have left builders with spends that no relay sees.
+
+## Cost
+
+Until they upgrade, nodes of d8508d99 refuse such a transaction from gossip, and blame nobody for it.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the check of upgrades from 5c6418f6
 - **Cases:** `record_of_the_last_release_that_ends_in_a_small_number_is_offered`
-- **Tests:** `only_a_saved_transaction_may_end_in_a_small_number`
+- **Tests:** `only_a_new_call_may_not_end_in_a_small_number`
 
 ## How it showed
 
@@ -21,4 +21,4 @@ The rule holds only for what no node has acknowledged: a wallet's new call, and 
 
 ## Cost
 
-Anybody can put such a spend into a builder's pool by courier. It pays its fee, and blocks have always taken it.
+Anybody can put such a spend into a builder's pool by courier. It pays its fee, and blocks have always taken it. That gossip still refused it made [a free pin](small-number-parcel-is-a-free-pin.md), so now only a new call is refused.

@@ -1,15 +1,11 @@
 # small-number-spend-is-hidden-from-relays
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on delivery and the feed
 - **Cases:** `a_relay_sees_a_spend_that_the_builders_hold`
-- **Tests:** none
-
-## Known issue
-
-Relays do not see a pooled spend that has a small number in a signature script until it confirms.
+- **Tests:** `only_a_new_call_may_not_end_in_a_small_number`, `a_relay_sees_a_spend_that_the_builders_hold`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ A stranger gives a builder a parcel in which one extra input has the signature s
 
 Since the fix of small-number-record-is-never-offered, a builder takes such a parcel, but relay/src/intake/judge.rs still refuses it from the feed, audits and pool sync. That page names the cost to builders, and not the one to relays. Dropping the rule for gossip should cure all three small-number rows. Proven by the control. Not tried on f7429a71.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[Every way into a pool has one policy](small-number-parcel-is-a-free-pin.md#fix).
+
+## Cost
+
+None beyond that page's.

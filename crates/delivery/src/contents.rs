@@ -57,12 +57,6 @@ impl Contents {
         self.txs.iter().map(pays).min().flatten().unwrap_or_default()
     }
 
-    /// Whether `pool` has another spender of any of its coins.
-    pub(super) fn has_rival_in(&self, pool: &Pool) -> bool {
-        let is_contested = |tx: &&Tx| tx.outpoints().any(|coin| pool.spender(&coin).is_some());
-        self.txs.iter().filter(is_contested).any(|tx| !pool.contains(&tx.txid()))
-    }
-
     /// What an offer weighs in its sender's budget.
     pub(super) fn cost_bytes(&self) -> u64 {
         parcel_cost_bytes(self.iter())

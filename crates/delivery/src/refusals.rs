@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use ferro_chain::Txid;
-use ferro_pool::{Advice, Reason, Refusal};
+use ferro_pool::{Advice, Pool, Reason, Refusal};
 use ferro_relay::heartbeats::bit_of;
 use ferro_wire::Moment;
 use ferro_wire::courier::BuilderSet;
@@ -156,6 +156,12 @@ impl Refused {
 
     pub fn names_a_rival(&self) -> bool {
         !self.grounds.conflicts.is_empty()
+    }
+
+    /// Whether its builder would tell of its end and has not, and `pool` has all the rivals that it names.
+    pub fn stands_in(&self, pool: &Pool) -> bool {
+        (self.prospect == Prospect::Poor && self.is_hint_sure)
+            && self.grounds.conflicts.iter().all(|rival| pool.contains(rival))
     }
 
     /// Whether the builder's next block may end it, whatever its pool holds.

@@ -37,8 +37,8 @@ pub(crate) fn check_timeless(tx: &Tx, limits: &Limits) -> Result<(), Refusal> {
     }
 }
 
-/// What is asked only of a transaction that no node has acknowledged. One that was, before this rule, must still confirm.
-pub(crate) fn check_unsaved(tx: &Tx) -> Result<(), Refusal> {
+/// What is asked only of a wallet's new call. What was acknowledged before this rule must still confirm.
+pub(crate) fn check_new_call(tx: &Tx) -> Result<(), Refusal> {
     let Some(input) = tx.script_sigs().position(ends_in_small_number) else {
         return Ok(());
     };

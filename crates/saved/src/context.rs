@@ -163,8 +163,7 @@ impl Context<'_> {
     /// Offers saved transactions to the pool.
     pub(super) fn admit(&mut self, txs: &[Tx], is_verified: bool) -> Result<Accepted, Refusal> {
         let unix_s = self.clock.unix_s().into();
-        let options =
-            Options { unix_s, skip_signatures: is_verified, is_saved: true, ..Options::default() };
+        let options = Options { unix_s, skip_signatures: is_verified, ..Options::default() };
         self.pool.submit(txs, self.chain, options)
     }
 
@@ -232,6 +231,7 @@ impl Context<'_> {
             withheld_sat: *withheld_sat,
             quote: true,
             skip_signatures: *is_verified,
+            is_new_call: !is_verified,
             ..Options::default()
         };
         let price = if client_package.is_rung { self.rung_price() } else { self.saving_price };

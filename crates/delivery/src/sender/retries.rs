@@ -153,8 +153,6 @@ impl Sender {
         let (is_new, mut attempt) = (parcel.is_new, **parcel.attempt.as_ref().expect("it is due"));
         if attempt.postponed != 0 {
             return self.follow_herd(id, attempt, now);
-        } else if self.is_outbid_here(parcel, cx.pool) {
-            return self.end_attempt(id);
         }
         let silent = attempt.silent & !self.in_line_at(id, attempt.silent, now);
         let [direct, carried] = self.ways(id, silent, now);

@@ -79,7 +79,7 @@ fn a_large_parcel_that_stays_pinned_is_seldom_sent_again() {
 }
 
 #[test]
-fn one_of_many_builders_sends_its_fellows_nothing_that_a_rival_keeps_out_of_its_own_pool() {
+fn one_of_many_builders_skips_every_other_round_while_the_rival_in_a_refusal_stands() {
     let mut network = Network::start(16, &Settings::default(), true);
     network.sender.builders.own = 1 << 16;
     let id = network.send(0, &payment(0, 1_000));
@@ -88,8 +88,10 @@ fn one_of_many_builders_sends_its_fellows_nothing_that_a_rival_keeps_out_of_its_
     let rival = [TxBuilder::new([0, 1].map(Utxo::genesis)).fee_sat(9_000).build()];
     network.home.pool.submit(&rival, &network.chain, Options::default()).unwrap();
     (0..16).for_each(|at| network.plant(at, &rival));
-    network.run_ms(20_000);
-    assert_eq!((network.holding(id), network.sender.courier.stats().offers), (0, 16));
+    network.run_ms(4_400);
+    assert_eq!((network.holding(id), network.sender.courier.stats().offers), (0, 2 * 16));
+    network.run_ms(15_600);
+    assert!(network.sender.courier.stats().offers <= 5 * 16);
 
     let withdrawal = payment(1, 20_000);
     network.home.pool.submit(&withdrawal, &network.chain, Options::default()).unwrap();
@@ -99,7 +101,31 @@ fn one_of_many_builders_sends_its_fellows_nothing_that_a_rival_keeps_out_of_its_
 }
 
 #[test]
-fn nor_does_it_while_one_fellow_has_yet_to_answer() {
+fn a_rival_in_a_builder_s_own_pool_keeps_its_package_from_no_fellow() {
+    let spend = |coins: [u32; 2], fee_sat| {
+        [TxBuilder::new(coins.map(Utxo::genesis)).fee_sat(fee_sat).build()]
+    };
+    // The fellows have had the same rival, or another.
+    for theirs in [spend([0, 1], 9_000), spend([1, 0], 9_000)] {
+        let mut network = Network::start(16, &Settings::default(), true);
+        network.sender.builders.own = 1 << 16;
+        network
+            .home
+            .pool
+            .submit(&spend([0, 1], 9_000), &network.chain, Options::default())
+            .unwrap();
+        (0..16).for_each(|at| network.plant(at, &theirs));
+        let id = network.send(0, &payment(0, 1_000));
+        network.run_ms(15_000);
+        assert_eq!(network.holding(id), 0);
+        (0..16).for_each(|at| network.plant(at, &payment(1, 20_000)));
+        network.run_ms(1_000);
+        assert_eq!(network.holding(id), 16);
+    }
+}
+
+#[test]
+fn each_fellow_is_offered_a_loser_once_more_although_one_is_slow_to_answer() {
     let mut network = Network::start(16, &Settings::default(), true);
     network.run_ms(5_000);
     (network.sender.builders.own, network.builders[0].lag) = (1 << 16, Duration::from_millis(600));
@@ -108,8 +134,8 @@ fn nor_does_it_while_one_fellow_has_yet_to_answer() {
     let rival = payment(0, 9_000);
     network.home.pool.submit(&rival, &network.chain, Options::default()).unwrap();
     (0..16).for_each(|at| network.plant(at, &rival));
-    network.run_ms(10_000);
-    assert_eq!((network.holding(id), network.sender.courier.stats().offers), (0, 16));
+    network.run_ms(4_400);
+    assert!(network.holding(id) == 0 && network.sender.courier.stats().offers <= 2 * 16);
 }
 
 #[test]

@@ -20,7 +20,7 @@ impl Pool {
         members.retain(|txid, _| !is_confirmed(*txid));
         for &tx in members.values() {
             policy::check_timeless(tx, &self.limits)?;
-            policy::check_unsaved(tx)?;
+            policy::check_new_call(tx)?;
             // Its rules for relatives end once a block has the parent.
             if tx.version() == truc::VERSION && tx.vsize() > self.limits.truc_vbytes {
                 let detail = "version 3 must be small";

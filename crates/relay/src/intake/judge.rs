@@ -54,8 +54,7 @@ fn try_each_way(
     let (unix_s, sender) = (cx.clock.unix_s().into(), Sender::Peer { quote_ops });
     // Otherwise whoever is first with a heavier twin would set a wallet's feerate at this builder.
     let swaps_unpaid = candidate.origin.is_parcel() && !candidate.is_to_carry;
-    let is_saved = candidate.origin.is_parcel();
-    let options = Options { unix_s, sender, swaps_unpaid, is_saved, ..Options::default() };
+    let options = Options { unix_s, sender, swaps_unpaid, ..Options::default() };
     let (start_ops, mut may_grow) = (cx.pool.metered_ops(), true);
     loop {
         let answer;

@@ -80,7 +80,7 @@ fn a_confirmed_transaction_with_dust_is_sendable_if_it_keeps_the_policy() {
 }
 
 #[test]
-fn only_a_saved_transaction_may_end_in_a_small_number() {
+fn only_a_new_call_may_not_end_in_a_small_number() {
     let hash = <bitcoin::hashes::hash160::Hash as bitcoin::hashes::Hash>::hash(&[]);
     let p2sh = Script::new(&[&[0xa9, 0x14], &hash[..], &[0x87]].concat());
     let funding = spend([coin(0)]).script(p2sh).fee_sat(1_000).build();
@@ -88,10 +88,11 @@ fn only_a_saved_transaction_may_end_in_a_small_number() {
     (tx.input[0].script_sig, tx.input[0].witness) = (vec![0x51].into(), Default::default());
     let (mut rig, tx) = (Rig::new(), Tx::try_from(&tx).unwrap());
     rig.mine(&[&funding]);
-    assert!(rig.refuse(Reason::ScriptFailed, &[&tx]).is_policy);
     let txs = [tx];
+    let refusal = rig.pool.submit(&txs, &rig.chain, Options { is_new_call: true, ..QUOTED });
+    assert!(refusal.is_err_and(|it| it.reason == Reason::ScriptFailed && it.is_policy));
     assert_eq!(rig.pool.sendable(&txs, true, &rig.chain), txs);
     let check = rig.pool.signature_check(&txs, &rig.chain).unwrap();
     rig.pool.note_verified(&check.run());
-    rig.pool.submit(&txs, &rig.chain, Options { is_saved: true, ..QUOTED }).unwrap();
+    rig.pool.submit(&txs, &rig.chain, Options::default()).unwrap();
 }

@@ -15,7 +15,7 @@ use super::traffic::Scene;
 
 const QUOTED: Options = Options {
     swaps_unpaid: false,
-    is_saved: false,
+    is_new_call: false,
     own_txs: None,
     unix_s: 0,
     withheld_sat: 0,
