@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-750 of 902 are fixed, and 10 are physical limits.
+750 of 906 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -54,6 +54,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A state that was broadcast before it was armed does not hold its slot. Never revoke a state that you have broadcast. ([Details](state-sent-before-its-arming-takes-no-slot.md))
 - Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
 - One account's large bumps can fill the node's quota for open records. ([Details](accounts-bumps-fill-the-nodes-quota.md))
+- A builder can have an honest relay shut out by its peers for ten minutes, with one invalid block. A peer that has the relay in `peers.addnode` takes it back. ([Details](oversized-transaction-shuts-out-a-relay.md))
+- A builder that signs many rival blocks with huge outlines can take 66 MB of a node's memory for each link that shows one. ([Details](rival-outlines-exhaust-memory.md))
 - One account's many bumps can keep another from being told of a rival. ([Details](account-hides-a-rival-from-another.md))
 - An account with the name and password of `wallet_auth` is taken in silence, and strands that wallet's records and slots. ([Details](account-takes-over-the-wallets-password.md))
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
@@ -96,6 +98,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A justice can be 15 s late in the block that buries millions of other armed states. ([Details](justice-waits-for-the-burial-of-other-channels.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - An early close that got -20 at a gateway can still be sent after the next state was armed. Never revoke a state that you have submitted. ([Details](late-close-publishes-a-state-that-its-slot-has-ended.md))
+- `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
 - A busy node can take answers about a block out of order, and ban an honest builder for ten minutes. ([Details](link-thread-reorders-a-lane.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
@@ -145,6 +148,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - The guide's `node.toml` does not start under the sample service. Add `datadir` and `key_file` from `deploy/node.toml`. ([Details](guides-settings-do-not-start-under-the-service.md))
 - Thousands of idle `/events` streams can make every account's events over ten seconds late. ([Details](idle-streams-delay-every-accounts-events.md))
 - A ladder that gets its label while it is at risk gets no event for that. ([Details](ladder-labelled-late-gets-no-warning.md))
+- If `examples/ldk` closes two channels with one fee coin, the second close replaces the first one's child. Keep a coin for each channel, or stay online until all have confirmed. ([Details](ldk-example-outbids-its-own-close.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
 - A relay keeps an upstream that withholds everything and claims a high floor, so its pool trails by up to 3.5 s. ([Details](one-high-floor-excuses-a-withholding-upstream.md))
 - The plugin can send a child before its parent, so that it is refused. ([Details](plugin-reorders-broadcasts.md))
@@ -459,9 +463,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [old-offer-keeps-a-relay-on-an-undone-branch](old-offer-keeps-a-relay-on-an-undone-branch.md) | 2 | security, crash or hang | fixed |
 | [one-pin-starves-all-repeats](one-pin-starves-all-repeats.md) | 2 | broken promise, security | fixed |
 | [one-rival-overflows-the-events](one-rival-overflows-the-events.md) | 2 | security, broken promise | fixed |
+| [oversized-transaction-shuts-out-a-relay](oversized-transaction-shuts-out-a-relay.md) | 2 | security, broken promise | **open** |
 | [pleas-have-the-chain-fetched-for-nothing](pleas-have-the-chain-fetched-for-nothing.md) | 2 | security | fixed |
 | [pruned-relay-is-made-to-start-over](pruned-relay-is-made-to-start-over.md) | 2 | crash or hang, security | fixed |
 | [resending-shows-a-payments-source](resending-shows-a-payments-source.md) | 2 | security | fixed |
+| [rival-outlines-exhaust-memory](rival-outlines-exhaust-memory.md) | 2 | security, crash or hang | **open** |
 | [silent-sockets-freeze-the-tip](silent-sockets-freeze-the-tip.md) | 2 | security, wrong answer | fixed |
 | [stranger-rewrites-a-blocks-signer](stranger-rewrites-a-blocks-signer.md) | 2 | security | fixed |
 | [strangers-fill-a-gateways-lane-for-reads](strangers-fill-a-gateways-lane-for-reads.md) | 2 | security, broken promise | fixed |
@@ -711,6 +717,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [late-close-publishes-a-state-that-its-slot-has-ended](late-close-publishes-a-state-that-its-slot-has-ended.md) | 2 | broken promise | **open** |
 | [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
 | [later-arming-stays-parked](later-arming-stays-parked.md) | 2 | broken promise | fixed |
+| [ldk-example-arms-nothing-in-a-spike](ldk-example-arms-nothing-in-a-spike.md) | 2 | broken promise | **open** |
 | [ldk-example-drops-a-refused-sweep](ldk-example-drops-a-refused-sweep.md) | 2 | broken promise | fixed |
 | [ldk-example-sticks-on-an-orphaned-start](ldk-example-sticks-on-an-orphaned-start.md) | 2 | broken promise | fixed |
 | [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | fixed |
@@ -977,6 +984,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [large-circle-misses-an-ending](large-circle-misses-an-ending.md) | 3 | broken promise | fixed |
 | [large-pin-does-not-come-back](large-pin-does-not-come-back.md) | 3 | broken promise | fixed |
 | [last-builder-needs-a-named-peer](last-builder-needs-a-named-peer.md) | 3 | broken promise | limit |
+| [ldk-example-outbids-its-own-close](ldk-example-outbids-its-own-close.md) | 3 | broken promise | **open** |
 | [leader-that-cannot-read-keeps-leading](leader-that-cannot-read-keeps-leading.md) | 3 | broken promise | fixed |
 | [leaderless-blocks-count-as-one](leaderless-blocks-count-as-one.md) | 3 | broken promise | fixed |
 | [leaderless-firing-shows-a-refused-rung](leaderless-firing-shows-a-refused-rung.md) | 3 | broken promise | fixed |

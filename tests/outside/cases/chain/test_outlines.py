@@ -1,10 +1,13 @@
-"""A builder signs a block whose outline names transactions that it does not have."""
+"""A builder signs blocks that no honest one would."""
+import os
+import struct
 import time
 
 from clients import outcome
-from ferro import Tx, coin
-from harness import Net, happens, wait
-from outlines import empty_branch, show
+from ferro import P2WPKH, Tx, _hash, coin
+from harness import OUTLINE, OUTLINE_Q, Net, Peer, happens, need, wait
+from outlines import Block, coinbase, empty_branch, show, signed_header, tree
+from peer import RawTx
 from verdicts import reporting_case
 
 FALSE_ROOT = b"\x01" * 32
@@ -24,7 +27,7 @@ def invalid_block_with_a_false_outline_stops_no_node(is_false):
         start(one, other, relay)
         wait(lambda: relay.height(), "a block", 40)
         height = relay.height()
-        branch = empty_branch(liar, relay.getblockhash(height), height, 4, sat=10**12, witness_root=FALSE_ROOT if is_false else bytes(32))
+        branch = empty_branch(liar, relay.getblockhash(height), height, 4, sat=10**12, first_leaf=FALSE_ROOT if is_false else bytes(32))
         stranger = show(relay, branch)
         time.sleep(1)
         stranger.close()
@@ -39,9 +42,70 @@ def empty_block_with_a_false_witness_commitment_is_refused(is_false):
     """docs/security.md: a builder "cannot make a node accept an invalid block"."""
     with Net(3, 1) as (one, other, liar, relay):
         start(one, other, relay)
-        [block] = empty_branch(liar, relay.reaches(0).getbestblockhash(), 0, 1, witness_root=FALSE_ROOT if is_false else bytes(32))
+        [block] = empty_branch(liar, relay.reaches(0).getbestblockhash(), 0, 1, first_leaf=FALSE_ROOT if is_false else bytes(32))
         show(relay, [block])
         is_taken = happens(lambda: all(it.height() == 1 for it in (one, other, relay)), 5)
         if is_taken == is_false:
             return f"all nodes took it: {is_taken}. submitblock of the same: {is_taken and outcome(one.submitblock, one.getblock(block.hash, 0))}"
         return None
+
+
+@reporting_case
+def relay_is_not_shut_out_for_a_builders_oversized_transaction(is_oversized):
+    """docs/wire.md: "no peer is blamed for an invalid block that a builder signed". The second block is invalid in both runs.
+    The first has 5,000 signatures, so the relay announces both before it has judged them."""
+    slow = [RawTx([coin(1_000 + 500 * k + n) for n in range(500)], [(1_000, P2WPKH)], ecdsa=True) for k in range(10)]
+    for tx in slow:
+        tx.hex = tx.raw.hex()
+    large = [Tx([coin(n)], 1_000, pad=pad) for n, pad in enumerate([300] * 106 + [40_000, 500_000 if is_oversized else 390_000])]
+    with Net(3, 2) as (one, other, liar, relay, neighbour):
+        nodes = one, other, relay, neighbour
+        for node in nodes:
+            node.start(bootstrap=[it for it in nodes if it is not node], outbound=8, published=[one, other])
+        one.is_declared_ready()
+        [node.reaches(0) for node in nodes]
+        time.sleep(3)
+        first = Block(liar, relay.getbestblockhash(), 1, slow)
+        stranger = show(relay, [first, Block(liar, first.hash, 2, large, sat=10**12)], full_bytes=80_000)
+        [node.reaches(1) for node in nodes]
+        need(happens(lambda: "a builder signed an invalid block" in relay.log(), 5), "the relay did not judge the second block")
+        time.sleep(2)
+        stranger.close()
+        other.mine(2)
+        neighbour.reaches(3)
+        if happens(lambda: relay.height() == 3, 45, 0.2):
+            return None
+        return f"45 s after block 3, the relay has {relay.health()}, and its reads give {outcome(relay.getblockcount)}"
+
+
+def hollow_outline(builder, parent, levels):
+    """That of a first block of 2^levels transactions, which do not exist."""
+    leaf = node = os.urandom(32)
+    siblings = [os.urandom(32) for _ in range(levels)]
+    for sibling in siblings[:8]:
+        node = _hash(sibling + node)
+    pages = [os.urandom(32) for _ in range(2 ** (levels - 8) - 1)] + [node]
+    witness_root, upper_branch, _ = tree(pages, len(pages) - 1)
+    root, raw = coinbase(1, 1, witness_root)
+    for sibling in siblings:
+        root = _hash(root + sibling)
+    header = signed_header(builder, bytes.fromhex(parent)[::-1], root, int(time.time()))
+    return header + struct.pack("<I", 2**levels) + b"".join([*siblings, leaf, *siblings[:8], upper_branch, *pages]) + raw
+
+
+@reporting_case
+def outlines_of_rival_blocks_take_bounded_memory(is_huge):
+    """docs/security.md: a peer can "waste a bounded amount of work". Each of twenty strangers shows another block, and sends
+    only its outline. A block of this network has room for under 12,000 transactions."""
+    def server(outline):
+        return lambda peer, kind, _: kind == OUTLINE_Q and peer.answer(OUTLINE, struct.pack("<I", len(outline)) + outline)
+
+    with Net(3, 1, block_vbytes=700_000) as (one, other, liar, relay):
+        start(one, other, relay)
+        genesis = relay.reaches(0).getbestblockhash()
+        outlines, before = [hollow_outline(liar, genesis, 21 if is_huge else 13) for _ in range(20)], one.peak_mb()
+        strangers = [Peer.dial(one, it[:146], server(it)) for it in outlines]
+        wait(lambda: all(it.requests > 1 for it in strangers), "the requests for transactions")
+        if one.peak_mb() < before + 500:
+            return None
+        return f"{sum(map(len, outlines)) // 10**6} MB of outlines took the builder from {before} MB to {one.peak_mb()} MB"
