@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-750 of 906 are fixed, and 10 are physical limits.
+750 of 907 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -16,6 +16,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If a lone node's disk fails during an arming (-20), the slot's old state can still fire, and after a restart the new one is acknowledged. Look for the old state in the pool before you revoke it. ([Details](arming-in-doubt-hides-a-public-state.md))
 - If a backup fails on a damaged record, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`. ([Details](failed-backup-passes-for-whole.md))
 - If a slot's state fires because its parent is pooled, and its lone node is killed before that is written, the next state can be acknowledged just after the start. Arm a close only on a confirmed funding. ([Details](kill-hides-a-states-firing.md))
+- If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves. ([Details](new-leader-disarms-a-fired-justice.md))
 - An old copy of the whole data directory passes for complete, and fires its old states. ([Details](old-data-directory-passes-for-complete.md))
 - A child that is sent again after its remembered parent was forgotten counts as a new call, and can end later records. ([Details](repeat-without-its-remembered-parent-is-a-new-call.md))
 - After over 64 bumps, the first ladder ends the latest if it is sent again. ([Details](resent-ladder-ends-its-bump-after-64.md))
@@ -207,6 +208,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
+| [new-leader-disarms-a-fired-justice](new-leader-disarms-a-fired-justice.md) | 1 | lost data, wrong answer | **open** |
 | [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | fixed |
 | [old-data-directory-passes-for-complete](old-data-directory-passes-for-complete.md) | 1 | lost data | **open** |
 | [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | fixed |
