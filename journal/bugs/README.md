@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-750 of 907 are fixed, and 10 are physical limits.
+753 of 907 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -26,15 +26,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
 - A record that is armed while reads of `chain/` fail can take a confirmed parent for missing, and then never fires. Arm again what you armed during such a fault. ([Details](unreadable-coins-put-an-arming-to-sleep.md))
 - An account can fill memory and disk with tombstones, and push out those of others. ([Details](account-fills-the-node-with-tombstones.md))
-- One account can publish a transaction that another was refused for its fee in the last ten minutes. ([Details](account-publishes-anothers-refused-transaction.md))
 - At a full relay, pins that the builders refuse can start another account's ladder on its top rung. ([Details](accounts-doomed-pins-raise-anothers-ladder.md))
 - One account's abandoned ladders can stop everybody's `sendrawtransaction`. ([Details](accounts-ended-records-stop-all-payments.md))
 - An account can fill the node's quota for armed records, by repeats with large witnesses. ([Details](armed-repeats-pass-an-accounts-quota.md))
 - At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
 - One builder can stop every node with one invalid empty block whose witness commitment is false. Call `invalidateblock` at each node, and do not restart one first, since it then refuses that call. ([Details](false-outline-stops-the-network.md))
 - One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
-- One account's forgery can take the place of another's remembered parent. Send parent and child together. ([Details](refused-child-proves-a-forged-parent.md))
-- One account's padded copy of a pooled transaction has others' children of it refused as too large. ([Details](remembered-twin-makes-anothers-child-too-large.md))
 - An account can fill the node's quota for open records, by submitting its fired ladders again. ([Details](resent-firings-pass-an-accounts-quota.md))
 - An account can fill the disk with ladders whose first rung has confirmed. ([Details](settled-records-let-an-account-fill-the-disk.md))
 - An `abandonarmed` just as a timed close comes due frees its slot, although the close has been sent. Do not disarm a close near its locktime. ([Details](abandonarmed-frees-a-slot-whose-state-is-public.md))
@@ -264,7 +261,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unstamped-backup-outranks-a-later-one](unstamped-backup-outranks-a-later-one.md) | 1 | lost data, broken promise | fixed |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
 | [account-fills-the-node-with-tombstones](account-fills-the-node-with-tombstones.md) | 1 | security | **open** |
-| [account-publishes-anothers-refused-transaction](account-publishes-anothers-refused-transaction.md) | 1 | security | **open** |
+| [account-publishes-anothers-refused-transaction](account-publishes-anothers-refused-transaction.md) | 1 | security | fixed |
 | [accounts-doomed-pins-raise-anothers-ladder](accounts-doomed-pins-raise-anothers-ladder.md) | 1 | security | **open** |
 | [accounts-ended-records-stop-all-payments](accounts-ended-records-stop-all-payments.md) | 1 | security | **open** |
 | [armed-repeats-pass-an-accounts-quota](armed-repeats-pass-an-accounts-quota.md) | 1 | security | **open** |
@@ -291,8 +288,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [plugin-password-is-shown-to-readers](plugin-password-is-shown-to-readers.md) | 1 | security | fixed |
 | [questions-push-a-builders-stamps-ahead](questions-push-a-builders-stamps-ahead.md) | 1 | security | fixed |
 | [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |
-| [refused-child-proves-a-forged-parent](refused-child-proves-a-forged-parent.md) | 1 | security | **open** |
-| [remembered-twin-makes-anothers-child-too-large](remembered-twin-makes-anothers-child-too-large.md) | 1 | security | **open** |
+| [refused-child-proves-a-forged-parent](refused-child-proves-a-forged-parent.md) | 1 | security | fixed |
+| [remembered-twin-makes-anothers-child-too-large](remembered-twin-makes-anothers-child-too-large.md) | 1 | security | fixed |
 | [repeat-resets-a-lone-builders-limit](repeat-resets-a-lone-builders-limit.md) | 1 | security | fixed |
 | [replaced-waiting-payment-stays-in-view](replaced-waiting-payment-stays-in-view.md) | 1 | wrong answer, security | fixed |
 | [replaced-waiting-record-still-pins](replaced-waiting-record-still-pins.md) | 1 | security, broken promise | fixed |

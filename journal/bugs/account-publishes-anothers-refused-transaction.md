@@ -1,15 +1,11 @@
 # account-publishes-anothers-refused-transaction
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_account_cannot_publish_anothers_refused_transaction`
-- **Tests:** none
-
-## Known issue
-
-One account can publish a transaction that another was refused for its fee in the last ten minutes.
+- **Tests:** `nobody_can_publish_what_another_owner_was_refused`, `many_accounts_floods_are_bounded_and_push_out_nobody_who_has_less`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An account that knows only a txid can have the node publish, and then read, what
 
 ## Cause
 
-`saved/src/calls/mod.rs` has one memory of refused parents for all accounts. Proven. By reading, each refused child renews the parent's ten minutes (`saved/src/calls/pairing.rs`), so Mallory can keep it for as long as she likes. The journal says that this memory is shared, but only as a cause of delay, and the manual does not. Key it by account. f7429a71 has no accounts.
+The node had one memory of refused parents for all accounts, so any account's child was paired with any other's parent. Each refused child also renewed the parent's ten minutes. f7429a71 has no accounts.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[Each owner has its own memory](../pairing.md), and a refused child renews nothing.
+
+## Cost
+
+A parent and its child must come from one account, within ten minutes of the parent's own refusal. Named accounts can take 64 MiB of memory together, where they shared 8 MiB with account 0.

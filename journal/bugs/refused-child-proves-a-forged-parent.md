@@ -1,15 +1,11 @@
 # refused-child-proves-a-forged-parent
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_accounts_forgery_does_not_take_the_place_of_anothers_refused_parent`
-- **Tests:** none
-
-## Known issue
-
-One account's forgery can take the place of another's remembered parent. Send parent and child together.
+- **Tests:** `a_refused_child_proves_no_forgery_of_its_pooled_parent`, `only_a_refusal_for_fee_is_remembered_and_only_for_ten_minutes`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ While Alice's commitment is pooled, Mallory gives `rememberparent` a lighter for
 
 ## Cause
 
-`saved/src/calls/pairing.rs` remembers every member of a call that lacks fee as proven, although the pool reads no witness of one that it has. `Refused::remember` then prefers the lighter. Proven by the control. Leave the added and the pooled members as they were. One stranger can do it to another, in f7429a71 too.
+Every member of a call that lacked fee was remembered as proven, although the pool reads no witness of one that it has. The lighter of two proven twins then stayed. One stranger could do it to another, in f7429a71 too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[A refusal remembers only the caller's own transactions](../pairing.md), and none that is pooled or confirmed.
+
+## Cost
+
+A refused child no longer gives its parent ten more minutes.

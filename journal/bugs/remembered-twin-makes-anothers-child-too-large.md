@@ -1,15 +1,11 @@
 # remembered-twin-makes-anothers-child-too-large
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_account_cannot_have_anothers_child_refused`, `an_account_cannot_have_anothers_child_refused_at_a_gateway`
-- **Tests:** none
-
-## Known issue
-
-One account's padded copy of a pooled transaction has others' children of it refused as too large.
+- **Tests:** `a_strangers_heavy_twin_leaves_the_child_of_a_pooled_or_saved_parent_alone`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ One free call by an account has every other account's child of an unconfirmed tr
 
 ## Cause
 
-`saved/src/calls/pairing.rs` adds a remembered parent to the caller's own transactions unless it has confirmed, so also when it is pooled, and the pool then measures the twin. `saved/src/calls/mod.rs` remembers a pooled transaction's twin unchecked, at any size. Proven by the figures. Do not pair what is pooled or saved, and remember nothing that is pooled or over 100,000 vbytes. f7429a71 does it too, between strangers.
+A remembered parent was added to a call with its remembered witness, although the pool or a record had a lighter one, and the pool then measured that twin. `rememberparent` took a pooled transaction's twin unchecked, at any size. f7429a71 does it too, between strangers.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[Accounts no longer share that memory](../pairing.md), and strangers, who do, cannot make a child worse off. Nothing that is pooled, confirmed or too large is remembered. If the call could spend the parent without that memory, it gets the node's own witness, unless the remembered one is valid and no heavier.
+
+## Cost
+
+One look in the pool and one in the catalog for each remembered parent of a call.

@@ -3,7 +3,7 @@
 //! | Step | Where |
 //! |---|---|
 //! | Wait for related calls | [`anteroom`] and [`mod@line`] |
-//! | Add remembered parents, and verify signatures | [`pairing`], [`refused`], and here |
+//! | Add remembered parents, and verify signatures | [`pairing`], [`remembered`], [`refused`], and here |
 //! | Judge, and change nothing | [`draft`] or [`import`], [`unpooled`], [`fee_cap`], [`witnesses`], [`strangers`], [`quota`] |
 //! | Find what it repeats and ends | [`horizon`], [`order`], [`survey`], [`relations`], [`revival`] |
 //! | Make the [`effects`] durable | [`direct`] and [`grounds`] on a lone node, and [`member`] in a group |
@@ -29,6 +29,7 @@ mod pairing;
 mod quota;
 mod refused;
 mod relations;
+mod remembered;
 pub(super) mod request;
 mod revival;
 pub(super) mod salvage;
@@ -70,8 +71,7 @@ const MAX_CHECKS_FOR_A_PARENT: usize = 256;
 /// The calls that have arrived and have not been answered.
 pub(super) struct Calls {
     line: CallQueue<Step>,
-    /// The strangers' and the wallets', so that strangers' parents do not push out wallets'.
-    pairings: [Pairing; 2],
+    pairing: Pairing,
     /// The RPC server bounds these.
     checks: Checks<Checking>,
     replies: VecDeque<(CallId, Reply)>,
@@ -114,8 +114,7 @@ impl Calls {
     pub(super) fn new(settings: &SavedSettings, seed: u64) -> Self {
         Self {
             line: CallQueue::new(seed),
-            pairings: [Submitter::STRANGER, Submitter::WALLET]
-                .map(|submitter| Pairing::new(submitter, settings.couriers_all, seed)),
+            pairing: Pairing::new(settings.couriers_all),
             checks: Checks::new(Owner::Calls),
             replies: VecDeque::new(),
             quota: Quota::new(settings),
@@ -142,10 +141,6 @@ impl Calls {
         self.quota.has_room_for_strangers(records, price)
     }
 
-    fn pairing(&mut self, submitter: Submitter) -> &mut Pairing {
-        &mut self.pairings[usize::from(submitter.is_named())]
-    }
-
     pub(super) fn handle_request(
         &mut self,
         id: CallId,
@@ -157,7 +152,7 @@ impl Calls {
         if let Some(reply) = sizes::refuse(&request, cx) {
             return self.reply(id, reply, cx);
         }
-        let paired = self.pairing(submitter).pair(id, request.clone(), cx.chain, cx.clock.now);
+        let paired = self.pairing.pair((id, submitter), request.clone(), reconciler, cx);
         let mut footprint = self.footprint(&paired.request);
         // Another abandonment may name the same rows by another txid.
         let rows = armed.iter().flat_map(|armed| &armed.fired);
@@ -231,7 +226,7 @@ impl Calls {
             return self.reply(id, reply, cx);
         }
         let mut txs = test.txs.clone();
-        self.pairing(test.submitter).pair_test(id, &mut txs, cx.chain, cx.clock.now);
+        self.pairing.pair_test((id, test.submitter), &mut txs, reconciler, cx);
         if let Some(check) = signature_check(&txs, reconciler, cx) {
             return self.checks.push(check, Checking::Test(id, test));
         }
@@ -242,7 +237,7 @@ impl Calls {
         self.reply(id, Reply::Judged(verdict.map(|passed| passed.verdict.accepted)), cx);
     }
 
-    /// Remembers a parent that another member is said to have refused for its fee, unless it is invalid.
+    /// Remembers a parent that another member is said to have refused for its fee, unless that cannot be so.
     pub(super) fn handle_parent(
         &mut self,
         parent: Tx,
@@ -250,12 +245,17 @@ impl Calls {
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) {
+        // The pool would read neither its witness nor its size.
+        if parent.vsize() > cx.pool.limits().tx_vbytes
+            || cx.pool.known_member(&parent, cx.chain).is_some()
+        {
+            return;
+        }
         let mut family = vec![parent.clone()];
-        family.extend(self.pairing(submitter).ancestors_of(&family, cx.chain));
+        family.extend(self.pairing.ancestors_of(&family, submitter, reconciler, cx));
         family.extend(ancestors_kept_out(&family, reconciler, cx).unwrap_or_default());
         let is_proven = match cx.pool.prove(&family, cx.chain).map_err(|refusal| refusal.reason) {
-            // That says nothing of the witness of what is pooled or confirmed.
-            Ok(()) => cx.pool.sendable(&family, false, cx.chain).contains(&parent),
+            Ok(()) => true,
             Err(Reason::Unverified)
                 if self.checks.len() < MAX_CHECKS_FOR_A_PARENT
                     && let Some(check) = cx.pool.signature_check(&family, cx.chain) =>
@@ -266,7 +266,7 @@ impl Calls {
             Err(Reason::Unverified | Reason::MissingInputs) => false,
             Err(_) => return,
         };
-        self.pairing(submitter).refused.remember(parent, is_proven, cx.clock.now);
+        self.pairing.remembered.remember(submitter, parent, is_proven, cx.clock.now);
     }
 
     pub(super) fn poll_check(&mut self) -> Option<(u64, SignatureCheck)> {
@@ -343,12 +343,8 @@ impl Calls {
         cx: &Context<'_>,
     ) -> Result<Paired, SignatureCheck> {
         // A parent that it waited for may have been refused for its fee meanwhile.
-        let paired = self.pairing(call.submitter).pair(
-            call.id,
-            call.request.clone(),
-            cx.chain,
-            cx.clock.now,
-        );
+        let paired =
+            self.pairing.pair((call.id, call.submitter), call.request.clone(), reconciler, cx);
         let check = match &paired.request {
             Request::Submit(submission) => signature_check(&submission.txs, reconciler, cx),
             Request::Ladder(ladder) => {
@@ -357,17 +353,12 @@ impl Calls {
             }
             Request::Abandon(_) | Request::Import(_) => None,
         };
-        check.map_or_else(
-            || Ok(Paired { submitter: call.submitter, memo: call.memo.clone(), ..paired }),
-            Err,
-        )
+        check.map_or_else(|| Ok(Paired { memo: call.memo.clone(), ..paired }), Err)
     }
 
     /// Fits a reply to what its caller sent, and remembers what it refuses for fee alone.
     fn note_reply(&mut self, id: CallId, reply: &mut Reply, cx: &Context<'_>) {
-        for pairing in &mut self.pairings {
-            pairing.handle_reply(id, reply, |tx| cx.pool.known_member(tx, cx.chain), cx.clock.now);
-        }
+        self.pairing.handle_reply(id, reply, cx);
     }
 
     fn reply(&mut self, id: CallId, mut reply: Reply, cx: &Context<'_>) {

@@ -1,12 +1,11 @@
-//! The transactions that were refused for their fees, and that wait in memory for their children.
+//! One owner's transactions that were refused for their fees, and that wait in memory for their children.
 //!
-//! Anybody can add to them for nothing. So one caller's transaction never takes the place of a better twin, and
+//! Any stranger can add to the strangers' for nothing. So one caller's transaction never takes the place of a better twin, and
 //! a flood pushes out its own kind first: what is large, and what has no coin of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ferro_chain::table::ShardedMap;
 use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_wire::Moment;
 
@@ -19,12 +18,12 @@ const INPUT_BYTES: usize = 48;
 /// A channel has two commitments, and a few versions of its cooperative close.
 const USUAL_SPENDERS: u32 = 4;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Refused {
-    kept: ShardedMap<Txid, Kept>,
+    kept: BTreeMap<Txid, Kept>,
     /// By number, which is oldest first.
     arrivals: BTreeMap<u64, (Moment, Txid)>,
-    spenders: ShardedMap<OutPoint, u32>,
+    spenders: BTreeMap<OutPoint, u32>,
     /// By [`Kept::has_own_coins`]. The fuller one makes room.
     shelves: [Shelf; 2],
     count: u64,
@@ -48,27 +47,22 @@ struct Shelf {
 }
 
 impl Refused {
-    pub fn new(seed: u64) -> Self {
-        let (arrivals, shelves, count) = Default::default();
-        Self {
-            kept: ShardedMap::new(seed),
-            arrivals,
-            spenders: ShardedMap::new(seed),
-            shelves,
-            count,
-        }
+    pub fn has_expired(since: Moment, now: Moment) -> bool {
+        now - since > REMEMBER_FOR
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.kept.is_empty()
+    /// When the first of them came, unless there are none.
+    pub fn oldest(&self) -> Option<Moment> {
+        self.arrivals.first_key_value().map(|(_, (at, _))| *at)
     }
 
     pub fn bytes(&self) -> usize {
         self.shelves.iter().map(|shelf| shelf.bytes).sum()
     }
 
-    pub fn get(&self, txid: &Txid) -> Option<&Tx> {
-        self.kept.get(txid).map(|kept| &kept.tx)
+    /// A transaction, and whether its witnesses are known to be valid.
+    pub fn get(&self, txid: &Txid) -> Option<(&Tx, bool)> {
+        self.kept.get(txid).map(|kept| (&kept.tx, kept.is_proven))
     }
 
     /// Remembers a txid afresh, with the lightest of its witnesses. One that `is_proven` beats any that is not.
@@ -81,7 +75,7 @@ impl Refused {
         };
         let mut has_own_coins = is_proven;
         for coin in tx.outpoints() {
-            let spenders = self.spenders.get_or_insert_with(coin, || 0);
+            let spenders = self.spenders.entry(coin).or_default();
             *spenders += 1;
             has_own_coins &= *spenders <= USUAL_SPENDERS && !self.kept.contains_key(&coin.txid);
         }
@@ -92,16 +86,19 @@ impl Refused {
         self.arrivals.insert(self.count, (now, tx.txid()));
         self.kept.insert(tx.txid(), Kept { tx, is_proven, has_own_coins, number: self.count });
         while self.bytes() > MAX_BYTES {
-            let fuller = self.shelves.iter().max_by_key(|shelf| shelf.bytes);
-            let number =
-                fuller.and_then(|shelf| shelf.costliest(self.count)).expect("it is not empty");
-            self.forget(self.arrivals[&number].1);
+            self.forget_costliest();
         }
+    }
+
+    pub fn forget_costliest(&mut self) {
+        let fuller = self.shelves.iter().max_by_key(|shelf| shelf.bytes);
+        let number = fuller.and_then(|shelf| shelf.costliest(self.count)).expect("it is not empty");
+        self.forget(self.arrivals[&number].1);
     }
 
     pub fn forget_expired(&mut self, now: Moment) {
         while let Some((_, &(at, txid))) = self.arrivals.first_key_value()
-            && now - at > REMEMBER_FOR
+            && Self::has_expired(at, now)
         {
             self.forget(txid);
         }

@@ -2,6 +2,7 @@
 
 mod fee_cap;
 mod kept_out;
+mod pairing;
 
 use ferro_pool::{MemberOutcome, Reason};
 use rand::rngs::SmallRng;

@@ -128,10 +128,10 @@ def an_account_cannot_publish_anothers_refused_transaction(is_trigger: bool) -> 
             answer = told(lambda: it.mallory.submitpackage([Tx([old.anchor, coin(3)], 5_000).hex]))  # noqa: B023
             it.mine()
             shown = told(lambda: it.mallory.getrawtransaction(old.txid, 1))  # noqa: B023
-            if isinstance(shown, dict) and is_group:
-                return (f"at a lone node and at a gateway, Mallory's child alone got {answer}, and Alice's refused and revoked commitment "
-                        f"has {shown['confirmations']} confirmation. Alice's status of it is {state_of(it.alice, old)}")
-            need(isinstance(shown, dict) == is_trigger, f"the commitment is {shown}")
+            if isinstance(shown, dict):
+                return (f"at {'a gateway' if is_group else 'a lone node'}, Mallory's child alone got {answer}, and Alice's refused and revoked "
+                        f"commitment has {shown['confirmations']} confirmation. Alice's status of it is {state_of(it.alice, old)}")
+            need("error -5" in shown, f"the commitment is {shown}")
     return None
 
 
