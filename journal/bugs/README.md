@@ -8,12 +8,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-753 of 907 are fixed, and 10 are physical limits.
+753 of 910 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves. ([Details](abandonarmed-and-a-kill-lose-a-fired-justice.md))
 - If a lone node's disk fails during an arming (-20), the slot's old state can still fire, and after a restart the new one is acknowledged. Look for the old state in the pool before you revoke it. ([Details](arming-in-doubt-hides-a-public-state.md))
+- A lone node's backup that begins just as a call is written can claim that call without having it. Once it is restored, a later backup with no further call is skipped, so restore the newest first. ([Details](backup-claims-a-write-that-it-lacks.md))
 - If a backup fails on a damaged record, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`. ([Details](failed-backup-passes-for-whole.md))
 - If a slot's state fires because its parent is pooled, and its lone node is killed before that is written, the next state can be acknowledged just after the start. Arm a close only on a confirmed funding. ([Details](kill-hides-a-states-firing.md))
 - If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves. ([Details](new-leader-disarms-a-fired-justice.md))
@@ -87,6 +88,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - An armed claim can fire while a rival of its evicted parent is pooled. ([Details](armed-claim-fires-beside-its-parents-rival.md))
 - An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
+- A lone node's backup can fail with "a watched or armed record is missing" while wallets arm their next states, disarm or unwatch. Run it again, and do not restore its `FILE.new`. ([Details](backup-fails-beside-a-removal.md))
 - Stopping Core Lightning can leave its last penalties unarmed. ([Details](clean-stop-leaves-a-penalty-unarmed.md))
 - A relay that starts with its upstream can lack much of the builders' pool for minutes. ([Details](fed-relay-misses-what-its-upstream-syncs.md))
 - A timed close that was armed before its funding existed does not stop a second one without a slot. Use slots. ([Details](first-state-escapes-the-check-of-timed-spends.md))
@@ -152,6 +154,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - The plugin can send a child before its parent, so that it is refused. ([Details](plugin-reorders-broadcasts.md))
 - Gossip can split a package whose child outbids its conflicts only with a relative's fee, and builders then refuse that child. Let each child pay for its own conflicts. ([Details](relays-split-a-package.md))
 - If a lone node's restore is cut short at its last call, a second restore exits 0 with "Restored nothing", and the node stays incomplete. Add `--merge`, or call `markcomplete`. ([Details](repeated-restore-leaves-the-node-incomplete.md))
+- A restore through a gateway does not make its lone node complete. Call `markcomplete` at the node, as the restore says. ([Details](restore-through-a-gateway-leaves-a-lone-node-incomplete.md))
 - A kill between a climb and its write brings back the lower rung, until the ladder meets its rival again. ([Details](rung-is-lost-on-a-sound-disk.md))
 - Thousands of payments during a splice make the plugin's penalties and closes seconds late. ([Details](splice-makes-arming-quadratic.md))
 - If a server cannot read its renewed key, `sudo ferro status` says only that the certificate is not the one that the settings name. The log has the reason. ([Details](status-hides-why-a-renewal-is-refused.md))
@@ -169,6 +172,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [arming-again-after-firing-is-dropped](arming-again-after-firing-is-dropped.md) | 1 | lost data | fixed |
 | [arming-in-doubt-hides-a-public-state](arming-in-doubt-hides-a-public-state.md) | 1 | lost data, wrong answer | **open** |
 | [arming-in-doubt-lands-out-of-order](arming-in-doubt-lands-out-of-order.md) | 1 | lost data | fixed |
+| [backup-claims-a-write-that-it-lacks](backup-claims-a-write-that-it-lacks.md) | 1 | lost data | **open** |
 | [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | fixed |
 | [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | fixed |
 | [backup-omits-large-records](backup-omits-large-records.md) | 1 | lost data | fixed |
@@ -663,6 +667,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | fixed |
 | [armed-record-gets-no-at-risk-event](armed-record-gets-no-at-risk-event.md) | 2 | broken promise | **open** |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
+| [backup-fails-beside-a-removal](backup-fails-beside-a-removal.md) | 2 | broken promise | **open** |
 | [batchs-earlier-ladder-outbids-its-bump](batchs-earlier-ladder-outbids-its-bump.md) | 2 | broken promise | fixed |
 | [block-readers-stop-the-electrum-index](block-readers-stop-the-electrum-index.md) | 2 | broken promise | fixed |
 | [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | fixed |
@@ -1031,6 +1036,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [restarted-builder-forgets-a-carried-payment](restarted-builder-forgets-a-carried-payment.md) | 3 | broken promise | fixed |
 | [restore-leaves-a-resent-ladder-its-late-goal](restore-leaves-a-resent-ladder-its-late-goal.md) | 3 | broken promise | fixed |
+| [restore-through-a-gateway-leaves-a-lone-node-incomplete](restore-through-a-gateway-leaves-a-lone-node-incomplete.md) | 3 | broken promise | **open** |
 | [restored-group-refuses-its-next-backup](restored-group-refuses-its-next-backup.md) | 3 | broken promise | fixed |
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |
