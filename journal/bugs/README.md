@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-753 of 910 are fixed, and 10 are physical limits.
+753 of 911 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -119,6 +119,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
 - Among tens of thousands of parked calls, a few are never adopted. Repeat each call that got -20. ([Details](unrelated-record-voids-a-parked-close.md))
 - One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again. ([Details](lost-bump-leaves-nothing-offered.md))
+- If a leader changes or a write fails during `abandonpackage`, `listarmed` can go on listing that record for a while. Go by its status. ([Details](abandoned-arming-stays-listed.md))
 - One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
 - An account that reaches its own quota sets off the alert for a failing disk. ([Details](accounts-quota-pages-for-the-disk.md))
 - If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
@@ -815,6 +816,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [stranger-silences-a-plea](stranger-silences-a-plea.md) | 3 | security | fixed |
 | [strangers-share-the-payments-line](strangers-share-the-payments-line.md) | 3 | security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | fixed |
+| [abandoned-arming-stays-listed](abandoned-arming-stays-listed.md) | 3 | wrong answer | **open** |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
 | [abandonment-of-an-armed-record-misjudges-its-batch](abandonment-of-an-armed-record-misjudges-its-batch.md) | 3 | wrong answer | fixed |
 | [account-keeps-the-operators-status-failing](account-keeps-the-operators-status-failing.md) | 3 | wrong answer | **open** |

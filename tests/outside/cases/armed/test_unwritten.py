@@ -159,3 +159,26 @@ def fired_justice_of_a_herd_outlasts_abandonarmed_and_a_kill() -> None:
     need(justice_after_a_kill(False) == "pooled", "the control lost it")
     for _ in range(5):
         promise((seen := justice_after_a_kill(True)) == "pooled", f"the justice had fired, and its status is now {seen}")
+
+
+def is_listed_after_its_abandonment(fails: bool) -> bool:
+    justice = Tx([Tx([coin(0)], 1_000).out(0)], 3_000)
+    with Site() as site:
+        _, relay, disk = started(site)
+        need(is_success(relay.armpackage([justice.hex], point(coin(0)))), "the justice was refused")
+        time.sleep(1)
+        if fails:
+            disk.rule("write", ".segment", errno.EIO, skip=1)
+        if isinstance(outcome(lambda: relay.abandonpackage(justice.txid)), RpcError):
+            need(fails, "the abandonment failed")
+            return False
+        need(state(relay, justice) == -5, "the justice has a status")
+        time.sleep(2)
+        return bool(relay.listarmed(point(coin(0)))["armed"])
+
+
+@case
+def abandoned_arming_is_not_listed_while_its_row_stays() -> None:
+    """docs/rpc.md: `listarmed` "lists a channel's records that are still armed"."""
+    need(not is_listed_after_its_abandonment(False), "the control is listed")
+    promise(not is_listed_after_its_abandonment(True), "its abandonment succeeded and its status is -5, but it is listed as armed")
