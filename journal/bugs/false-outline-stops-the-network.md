@@ -1,15 +1,11 @@
 # false-outline-stops-the-network
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security, crash or hang
 - **Found by:** a model's test with a scripted builder that signs false outlines
 - **Cases:** `invalid_block_with_a_false_outline_stops_no_node`, `empty_block_with_a_false_witness_commitment_is_refused`
-- **Tests:** none
-
-## Known issue
-
-One builder can stop every node with one invalid empty block whose witness commitment is false. Call `invalidateblock` at each node, and do not restart one first, since it then refuses that call.
+- **Tests:** `an_empty_block_s_outline_proves_its_only_page`, `empty_block_with_a_false_witness_commitment_is_refused`
 
 ## How it showed
 
@@ -27,6 +23,10 @@ A page is checked when its last missing transaction comes. The coinbase comes wi
 
 `chain/src/state/job.rs` takes an invalid block that does not match its outline for damage on this node's disk. So the block is never ruled out, and stays the best.
 
-## What would fix it
+## Fix
 
-To refuse, in `Outline::proved`, an outline of one transaction whose page is not that transaction's leaf. That was not tried.
+An outline of one transaction is proved only if its page is that transaction's leaf. Every other page has a transaction that must be found or fetched, and is checked then. So each body that reaches validation matches its outline, and the block counts as withheld, like any other without a true body.
+
+## Cost
+
+One comparison for an empty block. Nodes of d8508d99 still accept such a block if it is otherwise valid, so a hostile builder can split them from the others until they upgrade.

@@ -42,7 +42,7 @@ pub async fn status(gateway: &Gateway, role: Role) -> Status {
     let ask = async |at| {
         let client = group.client(at).with_timeout(group.silence());
         // A wallet hears only of its own account's risks.
-        let client = if role == Role::Wallet { client.with_role(role) } else { client };
+        let client = if role.viewer(None).is_some() { client.with_role(role) } else { client };
         group.while_up(at, client.call::<Status>("getstatus", ())).await.ok()?.node
     };
     let (figures, view) = (join_all((0..group.count()).map(ask)).await, group.view(View::clone));

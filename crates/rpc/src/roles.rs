@@ -23,6 +23,8 @@ pub enum Role {
     Account,
     /// Watches the node, and changes nothing.
     ReadOnly,
+    /// The same by a wallet's password, which shows no other account's records.
+    WalletReader,
     /// Anybody at all, through a public server.
     Stranger,
 }
@@ -65,7 +67,7 @@ impl Access {
 impl Role {
     /// Whether the allow list of `access` has this role.
     pub fn may(self, access: Access) -> bool {
-        access.roles().contains(&self)
+        access.roles().contains(&if self == Self::WalletReader { Self::ReadOnly } else { self })
     }
 
     /// Whether it saves nothing of the operator's, so that its callers must never be in a wallet's way.
@@ -75,7 +77,8 @@ impl Role {
 
     /// The id of the only account whose records it is shown, if it is not shown all.
     pub fn viewer(self, account: Option<Account>) -> Option<u32> {
-        matches!(self, Self::Wallet | Self::Account).then(|| account.map_or(0, |it| it.id))
+        matches!(self, Self::Wallet | Self::WalletReader | Self::Account)
+            .then(|| account.map_or(0, |it| it.id))
     }
 
     /// Refuses a call of `method` unless this role has `access`.
@@ -98,11 +101,12 @@ impl Role {
         ))?;
         let is_included = match self {
             Self::Operator => true,
+            Self::Wallet if named == Self::ReadOnly => return Ok(Self::WalletReader),
             Self::Wallet => named != Self::Operator && named != Self::Account,
             // A server that acts as a wallet need not know that its password is an account's.
             Self::Account if named == Self::Wallet => return Ok(self),
             Self::Account => named == self || named == Self::Stranger,
-            Self::ReadOnly | Self::Stranger => named == self,
+            Self::ReadOnly | Self::WalletReader | Self::Stranger => named == self,
         };
         let beyond = (StatusCode::FORBIDDEN, "This password does not include that Ferro-Role\n");
         is_included.then_some(named).ok_or(beyond)
@@ -141,7 +145,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_header_never_gains_any_access() {
+    fn a_header_never_gains_any_access_or_any_account_s_records() {
         let accesses =
             [Access::Public, Access::Read, Access::Broadcast, Access::Wallet, Access::Operator];
         for &held in Access::Public.roles() {
@@ -153,9 +157,13 @@ mod tests {
                     // That would be another's records.
                     (Role::Wallet, Role::Account) => None,
                     (Role::Account, Role::Wallet) => Some(held),
+                    (Role::Wallet, Role::ReadOnly) => Some(Role::WalletReader),
                     _ => (!gains).then_some(named),
                 };
                 assert_eq!(held.lowered_by(&headers).ok(), wanted);
+                let sees_all =
+                    |role: Role| role.may(Access::Records) && role.viewer(None).is_none();
+                assert!(sees_all(held) || !wanted.is_some_and(sees_all));
             }
         }
     }

@@ -185,6 +185,8 @@ impl Outline {
                 .is_some_and(|nonce| merkle::join(&root, &nonce) == commitment),
             None => root == merkle_root && coinbase.wtxid().to_byte_array() == txid,
         };
+        // The coinbase comes with the outline, so nothing else would check a page that has no more.
+        let is_committed = is_committed && (count > 1 || self.is_page(0, [coinbase]));
         if is_committed { Ok(self) } else { Err(BlockError::WitnessCommitment) }
     }
 }

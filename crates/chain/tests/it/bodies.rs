@@ -126,3 +126,23 @@ fn a_header_whose_two_trees_disagree_is_invalid() {
     let block = Arc::new(Block::from_pages(outline, honest.txs().to_vec()));
     assert_eq!(rig.offer(&block), Err(BlockError::MerkleRoot));
 }
+
+#[test]
+fn an_empty_block_s_outline_proves_its_only_page() {
+    let mut rig = Rig::new();
+    let honest = block_of(&mut rig, 1);
+    for (leaf, verdict) in [([0; 32], None), ([7; 32], Some(BlockError::WitnessCommitment))] {
+        let bytes = rework(&honest, |theirs| {
+            let coinbase = &mut theirs.txdata[0];
+            let root = bitcoin::hashes::Hash::from_byte_array(leaf);
+            let commitment =
+                bitcoin::Block::compute_witness_commitment(&root, &coinbase.input[0].witness[0]);
+            let script = &mut coinbase.output.last_mut().unwrap().script_pubkey;
+            *script = [&script.as_bytes()[..6], commitment.as_ref()].concat().into();
+        });
+        let header = rig.key.sign(deserialize(&bytes[..80]).unwrap()).encode();
+        // The header, the count, the last leaf, the page and the coinbase.
+        let outline = [&header[..], &1_u32.to_le_bytes(), &leaf, &leaf, &bytes[81..]].concat();
+        assert_eq!(Outline::decode(&outline).err(), verdict);
+    }
+}

@@ -1,7 +1,7 @@
 //! Where a node stands in its group.
 
 use ferro_node::{Call, GroupRole, GroupStatus, Node, Reply};
-use ferro_rpc::auth::Role;
+use ferro_rpc::auth::{Access, Role};
 use ferro_rpc::info::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Trouble};
 use ferro_rpc::tls::Certificate;
 
@@ -87,7 +87,7 @@ fn node_info(
             .next()
             .or(node.incomplete().map(|_| INCOMPLETE))
             .map(String::from),
-        read_only: caller == Role::ReadOnly,
+        read_only: !caller.may(Access::Broadcast),
         group: node.group().map(|group| group_info(group, node.saved_stats().parked)),
     }
 }

@@ -251,6 +251,17 @@ fn an_account_hears_only_of_its_own_missed_deadline() {
     assert_eq!(counts, [json!([0, 0]), json!([1, 1]), json!([0, 0])]);
     let is_told = |client: &Node| client.call("getstatus", json!([])).to_string().contains("hers");
     assert!(is_told(node) && !is_told(&clients[0]));
+
+    // Nor does anybody by way of the wallet's password.
+    let as_reader = |client: &Node, method: &str| {
+        let body = json!({"method": method}).to_string();
+        let headers = format!("Ferro-Role: read-only\r\nContent-Length: {}\r\n", body.len());
+        client.http("POST /", &headers, &body).json()["result"].take()
+    };
+    for method in ["listatrisk", "getstatus"] {
+        let [own, all] = [&clients[0], node].map(|client| as_reader(client, method).to_string());
+        assert!(all.contains("hers") && own.starts_with('{') && !own.contains("hers"), "{own}");
+    }
 }
 
 #[test]
