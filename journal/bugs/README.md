@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-753 of 911 are fixed, and 10 are physical limits.
+755 of 912 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -31,7 +31,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One account's abandoned ladders can stop everybody's `sendrawtransaction`. ([Details](accounts-ended-records-stop-all-payments.md))
 - An account can fill the node's quota for armed records, by repeats with large witnesses. ([Details](armed-repeats-pass-an-accounts-quota.md))
 - At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
-- One builder can stop every node with one invalid empty block whose witness commitment is false. Call `invalidateblock` at each node, and do not restart one first, since it then refuses that call. ([Details](false-outline-stops-the-network.md))
 - One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
 - An account can fill the node's quota for open records, by submitting its fired ladders again. ([Details](resent-firings-pass-an-accounts-quota.md))
 - An account can fill the disk with ladders whose first rung has confirmed. ([Details](settled-records-let-an-account-fill-the-disk.md))
@@ -279,7 +278,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [displaced-payment-is-not-offered-again](displaced-payment-is-not-offered-again.md) | 1 | broken promise, security | fixed |
 | [empty-batch-stops-a-builder](empty-batch-stops-a-builder.md) | 1 | crash or hang, security | fixed |
 | [events-take-gigabytes](events-take-gigabytes.md) | 1 | crash or hang, security | fixed |
-| [false-outline-stops-the-network](false-outline-stops-the-network.md) | 1 | security, crash or hang | **open** |
+| [false-outline-stops-the-network](false-outline-stops-the-network.md) | 1 | security, crash or hang | fixed |
 | [forged-witness-enters-after-a-drain](forged-witness-enters-after-a-drain.md) | 1 | security, broken promise | fixed |
 | [heavy-twin-replaces-a-remembered-parent](heavy-twin-replaces-a-remembered-parent.md) | 1 | security | fixed |
 | [locked-parent-fires-anothers-armed-claim](locked-parent-fires-anothers-armed-claim.md) | 1 | security | **open** |
@@ -290,6 +289,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-free-call-reads-every-strangers-record](one-free-call-reads-every-strangers-record.md) | 1 | security, crash or hang | fixed |
 | [one-host-takes-every-outbound-slot](one-host-takes-every-outbound-slot.md) | 1 | security | fixed |
 | [one-report-sets-the-price](one-report-sets-the-price.md) | 1 | wrong answer, security | fixed |
+| [own-gateway-reads-other-accounts](own-gateway-reads-other-accounts.md) | 1 | security | fixed |
 | [plugin-password-is-shown-to-readers](plugin-password-is-shown-to-readers.md) | 1 | security | fixed |
 | [questions-push-a-builders-stamps-ahead](questions-push-a-builders-stamps-ahead.md) | 1 | security | fixed |
 | [ready-on-a-strangers-word](ready-on-a-strangers-word.md) | 1 | wrong answer, security | fixed |

@@ -199,7 +199,8 @@ impl Wallets {
     pub(super) async fn bury(&mut self, span: Duration) -> Vec<Buried> {
         let now = Instant::now();
         let drawn = Path::ALL.map(|path| self.draw(Class::Revived, path, now..now + span));
-        let submit = async |rescue: Rescue| {
+        // An async closure here makes incremental builds of rustc 1.95 panic.
+        let submit = |rescue: Rescue| async move {
             let reply = timeout(PATIENCE, rescue.submit(&rescue.uncontested())).await;
             Buried { rescue, reply: reply.unwrap_or(Err("no reply".into())) }
         };
