@@ -8,15 +8,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-755 of 912 are fixed, and 10 are physical limits.
+760 of 912 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves. ([Details](abandonarmed-and-a-kill-lose-a-fired-justice.md))
-- If a lone node's disk fails during an arming (-20), the slot's old state can still fire, and after a restart the new one is acknowledged. Look for the old state in the pool before you revoke it. ([Details](arming-in-doubt-hides-a-public-state.md))
 - A lone node's backup that begins just as a call is written can claim that call without having it. Once it is restored, a later backup with no further call is skipped, so restore the newest first. ([Details](backup-claims-a-write-that-it-lacks.md))
 - If a backup fails on a damaged record, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`. ([Details](failed-backup-passes-for-whole.md))
-- If a slot's state fires because its parent is pooled, and its lone node is killed before that is written, the next state can be acknowledged just after the start. Arm a close only on a confirmed funding. ([Details](kill-hides-a-states-firing.md))
 - If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves. ([Details](new-leader-disarms-a-fired-justice.md))
 - An old copy of the whole data directory passes for complete, and fires its old states. ([Details](old-data-directory-passes-for-complete.md))
 - A child that is sent again after its remembered parent was forgotten counts as a new call, and can end later records. ([Details](repeat-without-its-remembered-parent-is-a-new-call.md))
@@ -34,9 +32,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
 - An account can fill the node's quota for open records, by submitting its fired ladders again. ([Details](resent-firings-pass-an-accounts-quota.md))
 - An account can fill the disk with ladders whose first rung has confirmed. ([Details](settled-records-let-an-account-fill-the-disk.md))
-- An `abandonarmed` just as a timed close comes due frees its slot, although the close has been sent. Do not disarm a close near its locktime. ([Details](abandonarmed-frees-a-slot-whose-state-is-public.md))
 - Two accounts' ladders for one commitment outbid each other if their lists of parents differ. ([Details](accounts-bid-for-one-commitment.md))
-- After many bumps of a fired close, its slot accepts the next state while the old one is still offered. Never revoke a state that has fired. ([Details](bumps-free-a-fired-states-slot.md))
 - A member that is cut off from its group pays the top rung of a ladder that was abandoned meanwhile. ([Details](cut-off-member-pays-an-abandoned-ladder.md))
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
 - An armed justice does not fire once the pooled parent of its fee coin has been evicted. Submit that parent yourself. ([Details](justice-sleeps-once-its-pooled-fee-coin-is-evicted.md))
@@ -49,7 +45,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A restore can revive a disarmed record that was backed up before it was given its `funding`. ([Details](restore-revives-a-record-from-before-its-funding.md))
 - A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
 - A group that returns to take its stand-in's merge can fire a state that was revoked meanwhile. ([Details](returning-group-publishes-a-state-revoked-at-its-stand-in.md))
-- A state that was broadcast before it was armed does not hold its slot. Never revoke a state that you have broadcast. ([Details](state-sent-before-its-arming-takes-no-slot.md))
 - Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
 - One account's large bumps can fill the node's quota for open records. ([Details](accounts-bumps-fill-the-nodes-quota.md))
 - A builder can have an honest relay shut out by its peers for ten minutes, with one invalid block. A peer that has the relay in `peers.addnode` takes it back. ([Details](oversized-transaction-shuts-out-a-relay.md))
@@ -170,7 +165,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [abandoned-bump-takes-a-live-records-parent](abandoned-bump-takes-a-live-records-parent.md) | 1 | lost data | fixed |
 | [armed-justice-is-dropped-for-an-older-payment](armed-justice-is-dropped-for-an-older-payment.md) | 1 | lost data | fixed |
 | [arming-again-after-firing-is-dropped](arming-again-after-firing-is-dropped.md) | 1 | lost data | fixed |
-| [arming-in-doubt-hides-a-public-state](arming-in-doubt-hides-a-public-state.md) | 1 | lost data, wrong answer | **open** |
+| [arming-in-doubt-hides-a-public-state](arming-in-doubt-hides-a-public-state.md) | 1 | lost data, wrong answer | fixed |
 | [arming-in-doubt-lands-out-of-order](arming-in-doubt-lands-out-of-order.md) | 1 | lost data | fixed |
 | [backup-claims-a-write-that-it-lacks](backup-claims-a-write-that-it-lacks.md) | 1 | lost data | **open** |
 | [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | fixed |
@@ -198,7 +193,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | fixed |
 | [group-undoes-its-stand-ins-calls](group-undoes-its-stand-ins-calls.md) | 1 | lost data | fixed |
 | [heartbeat-makes-a-returning-member-pay](heartbeat-makes-a-returning-member-pay.md) | 1 | lost data | fixed |
-| [kill-hides-a-states-firing](kill-hides-a-states-firing.md) | 1 | lost data, wrong answer | **open** |
+| [kill-hides-a-states-firing](kill-hides-a-states-firing.md) | 1 | lost data, wrong answer | fixed |
 | [ladder-armed-for-a-timelock-is-already-late](ladder-armed-for-a-timelock-is-already-late.md) | 1 | lost data | fixed |
 | [ladder-in-doubt-ends-its-acknowledged-bump](ladder-in-doubt-ends-its-acknowledged-bump.md) | 1 | lost data | fixed |
 | [late-batch-abandons-a-later-submission](late-batch-abandons-a-later-submission.md) | 1 | lost data | fixed |
@@ -367,7 +362,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [one-call-hangs-the-node](one-call-hangs-the-node.md) | 1 | crash or hang | fixed |
 | [packages-are-taken-for-watches](packages-are-taken-for-watches.md) | 1 | crash or hang | fixed |
 | [reorganization-never-ends](reorganization-never-ends.md) | 1 | crash or hang, broken promise | fixed |
-| [abandonarmed-frees-a-slot-whose-state-is-public](abandonarmed-frees-a-slot-whose-state-is-public.md) | 1 | broken promise | **open** |
+| [abandonarmed-frees-a-slot-whose-state-is-public](abandonarmed-frees-a-slot-whose-state-is-public.md) | 1 | broken promise | fixed |
 | [accounts-bid-for-one-commitment](accounts-bid-for-one-commitment.md) | 1 | broken promise | **open** |
 | [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | fixed |
 | [armed-ladders-bid-against-each-other](armed-ladders-bid-against-each-other.md) | 1 | broken promise | fixed |
@@ -376,7 +371,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [batchs-bump-misses-its-own-arming](batchs-bump-misses-its-own-arming.md) | 1 | broken promise | fixed |
 | [bump-through-another-gateway-misses-the-arming](bump-through-another-gateway-misses-the-arming.md) | 1 | broken promise | fixed |
 | [bump-with-the-parent-fires-an-armed-ladder](bump-with-the-parent-fires-an-armed-ladder.md) | 1 | broken promise | fixed |
-| [bumps-free-a-fired-states-slot](bumps-free-a-fired-states-slot.md) | 1 | broken promise | **open** |
+| [bumps-free-a-fired-states-slot](bumps-free-a-fired-states-slot.md) | 1 | broken promise | fixed |
 | [cheap-ladder-makes-ladders-fight](cheap-ladder-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [cheap-rival-of-a-side-member-tops-a-ladder](cheap-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [cheap-side-member-sends-a-ladder-to-the-top](cheap-side-member-sends-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
@@ -436,7 +431,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
-| [state-sent-before-its-arming-takes-no-slot](state-sent-before-its-arming-takes-no-slot.md) | 1 | broken promise | **open** |
+| [state-sent-before-its-arming-takes-no-slot](state-sent-before-its-arming-takes-no-slot.md) | 1 | broken promise | fixed |
 | [stuck-payments-shut-out-a-justice](stuck-payments-shut-out-a-justice.md) | 1 | broken promise | fixed |
 | [unrelated-damage-stops-intact-ladders-and-closes](unrelated-damage-stops-intact-ladders-and-closes.md) | 1 | broken promise | **open** |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |

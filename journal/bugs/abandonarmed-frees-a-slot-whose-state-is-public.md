@@ -1,15 +1,11 @@
 # abandonarmed-frees-a-slot-whose-state-is-public
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on slots
 - **Cases:** `next_state_is_refused_once_the_old_one_is_public_even_after_abandonarmed`
-- **Tests:** none
-
-## Known issue
-
-An `abandonarmed` just as a timed close comes due frees its slot, although the close has been sent. Do not disarm a close near its locktime.
+- **Tests:** `a_disarming_at_any_moment_of_a_firing_frees_no_slot_whose_state_is_shown`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A wallet calls `abandonarmed` on a channel just as a block ends its timed close'
 
 ## Cause
 
-The leader logs the state's `Release`, and fires when that commits, although the disarming is already proposed: saved/src/watch/waking.rs holds back only for an arming under way. The disarming then ends the shown but unlogged firing (saved/src/record.rs) and removes the row. `fault_in_slot` looks for a `Release` only through rows that still exist (saved/src/watch/claims.rs). That is by reading, and consistent with the timings. One cure: keep the release under the slot's key, so that it outlasts the row and only `abandonpackage` lifts it. Also hold a firing while a removal is under way. Slots are new since f7429a71.
+The leader fired once its release was committed, although the disarming was already proposed: only an arming under way held a firing back. The disarming then ended the unlogged firing and the row. The release was keyed by the armed record, so without the row nothing could find it.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The mark is kept under the slot's key](../slots.md#a-slot-that-has-shown-a-state-is-closed-for-good), and outlasts the row. No state fires while any change that ends its row is under way.
+
+## Cost
+
+A slot that has shown a state takes no later one, even after an abandonment. Each such slot keeps one more row, of a kind that was there.

@@ -1,15 +1,11 @@
 # arming-in-doubt-hides-a-public-state
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, wrong answer
 - **Found by:** a model's test of failing disks and kills, after reading the order of a lone node's writes
 - **Cases:** `arming_in_doubt_is_not_acknowledged_once_the_old_state_is_public`
-- **Tests:** none
-
-## Known issue
-
-If a lone node's disk fails during an arming (-20), the slot's old state can still fire, and after a restart the new one is acknowledged. Look for the old state in the pool before you revoke it.
+- **Tests:** `a_state_waits_for_its_mark_if_no_start_could_tell_that_it_has_fired`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ A higher sequence is to be refused once a lower one was found due.
 
 ## Cause
 
-A write in doubt is forgotten like one that failed (`handle_written` in `crates/saved/src/watch/changes.rs`), so `is_claiming` no longer holds the old state back. But the commit is on the disk, and has deleted the old row. The firing cannot be written. So after the start nothing tells of state 1, and `fault_in_slot` has nothing to judge.
+A write in doubt was forgotten like one that failed, so nothing held the old state back. But the commit was on the disk, and had deleted the old row. The firing could not be written, so after the start nothing told of state 1.
+
+## Fix
+
+A state that a write in doubt has ended fires only once [its slot's mark](../slots.md#a-slot-that-has-shown-a-state-is-closed-for-good) is written.
+
+## Cost
+
+After such a write, that one close waits until the disk works again. `/health` is 503 meanwhile.

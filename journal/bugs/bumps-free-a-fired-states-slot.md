@@ -1,15 +1,11 @@
 # bumps-free-a-fired-states-slot
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on slots
 - **Cases:** `a_slot_stays_taken_however_often_its_state_is_bumped`, `a_slot_stays_taken_when_its_abandoned_state_is_sent_again`, `next_state_is_refused_after_many_bumps_of_the_fired_one`
-- **Tests:** none
-
-## Known issue
-
-After many bumps of a fired close, its slot accepts the next state while the old one is still offered. Never revoke a state that has fired.
+- **Tests:** `a_slot_stays_closed_however_often_its_state_is_bumped`, `a_slot_stays_closed_once_all_its_records_are_gone`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A timed close fires from its slot, and its wallet bumps it. After eight bumps of
 
 ## Cause
 
-Only the fired record has the slot. A bump takes it from an armed row alone (`saved/src/calls/bequest.rs`), and a repeat only from a wanted record (`saved/src/calls/draft.rs`). So `saved/src/watch/claims.rs` rests on an ended record, which `saved/src/retirement.rs` forgets or the repeat replaces. Proven: the count is that of the bumps kept. Let every record that shows the state inherit the slot. f7429a71 has no slots.
+Only the fired record had the slot. A bump took it from an armed row alone, and a repeat only from a wanted record. So the refusal rested on an ended record, which the cap on bumps forgot or the repeat replaced. The count of bumps was that of the bumps kept.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The slot has a mark of its own](../slots.md#a-slot-that-has-shown-a-state-is-closed-for-good), which no bump, abandonment or trimming removes.
+
+## Cost
+
+A slot that has shown a state takes no later one, even after an abandonment. Each such slot keeps one more row, of a kind that was there.

@@ -103,7 +103,12 @@ impl Context<'_> {
         }
     }
 
-    /// Fails while the group has such a member, for `what` cannot do without its new fields.
+    /// Whether no member of d8508d99 can follow this one's log.
+    pub(crate) fn has_fourth_format(&self) -> bool {
+        self.log.as_deref().is_none_or(|log| log.has_fourth_format())
+    }
+
+    /// Fails while the group has a member of f7429a71, for `what` cannot do without its new fields.
     pub(crate) fn require_upgrade(&self, what: &str) -> Result<(), crate::StorageError> {
         let is_upgraded = self.log.as_deref().is_none_or(|log| log.is_upgraded());
         let error =

@@ -48,6 +48,11 @@ pub trait Log {
         true
     }
 
+    /// Whether every member is known to be later than d8508d99.
+    fn has_fourth_format(&self) -> bool {
+        true
+    }
+
     /// Whether no member has records of its own that the log has yet to adopt.
     fn is_complete(&self) -> bool;
 

@@ -42,12 +42,18 @@ pub enum BadClaim {
     /// The highest that the slot has had.
     #[error("this slot has had sequence {0}, so a lower one is an old state")]
     Lower(u64),
-    /// The record with this txid has fired, or is about to.
+    /// The state with this sequence has left the node, or is about to.
     #[error(
-        "the time of this slot's record {0} has come, and it may be public: do not revoke that state. \
-         To arm another all the same, first call `abandonpackage` on it"
+        "sequence {0} of this slot may be public, or its time has come: do not revoke that state. \
+         The slot takes no later one"
     )]
-    Fired(Txid),
+    Shown(u64),
+    /// The record with this txid closes the same channel.
+    #[error(
+        "the armed record {0} closes this channel from another slot, and would still fire. Arm this \
+         one in that slot, or first call `abandonpackage` on that record"
+    )]
+    OtherSlot(Txid),
     /// The record with this txid spends that coin, and nothing says which of the two is to fire.
     #[error(
         "the armed record {0} also spends {1} once its timelock ends, and either could confirm. Arm both \

@@ -19,7 +19,7 @@ use super::record::{Record, RecordKind, Submitter};
 use super::settings::SavedSettings;
 use super::shared::SharedAncestors;
 use super::supersede::supersedes;
-use crate::StorageError;
+use crate::{Claim, StorageError};
 
 /// A record takes in no more ancestors once they would make this much. It borrows the rest.
 const MAX_OWN_ANCESTOR_BYTES: usize = 128 << 10;
@@ -49,6 +49,8 @@ pub(super) struct Records {
     pub(super) just_saved: Vec<Arc<Record>>,
     /// Those of the fired records that have been added since the watcher last looked for their tombstones.
     pub(super) channels_to_check: BTreeSet<OutPoint>,
+    /// The same for the slots of any records, each with its owner.
+    pub(super) claims_to_check: Vec<(Claim, Submitter)>,
     /// Whether an event was left out since the node last asked, because its record could not be read.
     pub(super) has_untold: bool,
     /// See [`Saved::effort`](crate::Saved::effort).
@@ -72,6 +74,7 @@ impl Records {
             made_without_calls: 0,
             just_saved: Vec::new(),
             channels_to_check: BTreeSet::new(),
+            claims_to_check: Vec::new(),
             has_untold: false,
             effort: Cell::new(0),
             growth_limit_bytes: (settings.quota_bytes / 2).max(MIN_ROOM_BYTES),

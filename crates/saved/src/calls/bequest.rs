@@ -4,21 +4,21 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ferro_chain::{OutPoint, Tx, Txid};
+use ferro_chain::{OutPoint, Tx};
 
 use super::relations::spenders;
 use crate::context::Context;
 use crate::record::{Fired, Record, RecordKind};
 use crate::records::Records;
 use crate::supersede::beats_a_member;
-use crate::{Deadline, Memo};
+use crate::{Claim, Deadline, Memo};
 
 /// In a loop of bumps with fresh coins, each would otherwise go through all before it.
 const MAX_SEEN_RIVALS: usize = 64;
 const MAX_READ_RIVALS: usize = 4;
 
 /// Gives a call the label and the deadline that it does not say anew, from the most urgent record that it carries on.
-/// If it shows the state of an armed slot, it also keeps that slot taken.
+/// If it shows a slot's state, it also takes that slot and sequence.
 pub(super) fn inherit_memo(
     record: &mut Record,
     earlier: impl Iterator<Item = Arc<Record>>,
@@ -28,11 +28,12 @@ pub(super) fn inherit_memo(
     if record.kind() == RecordKind::Abandonment {
         return;
     }
-    let shows = |txid: Txid| record.names().any(|own| own == txid);
-    let showing = armed.iter().filter(|it| state_of(&it.txs, it.fuse.funding).any(shows));
-    let claim = showing.filter_map(|it| it.memo.as_ref()?.claim.clone()).next();
+    let earlier = Vec::from_iter(earlier);
     let armed = armed.iter().map(|it| it.record(it.fuse.armed_at, it.fuse.counted_from(&[], 0)));
-    let armed = armed.map(Arc::new).filter(|it| takes_stake(record, it));
+    let armed = Vec::from_iter(armed.map(Arc::new));
+    let claim = earlier.iter().chain(&armed).find_map(|old| claim_shown_by(record, old));
+    let (earlier, armed) =
+        (earlier.into_iter(), armed.into_iter().filter(|it| takes_stake(record, it)));
     let coins = LazyCell::new(|| record.submitted_txs().flat_map(Tx::outpoints).collect());
     let earlier = earlier.filter(|old| old.memo.is_some() && carries_on((record, &coins), old));
     let memos = earlier.chain(armed).map(|old| (old.due_height(cx), old.label()));
@@ -58,11 +59,25 @@ pub(super) fn rivals_of(record: &Record, records: &Records) -> Vec<Arc<Record>> 
         .collect()
 }
 
-/// Those of a slot's transactions that are its channel's state. The others may only pay its fees.
-pub(crate) fn state_of(txs: &[Tx], funding: Option<OutPoint>) -> impl Iterator<Item = Txid> {
-    let closes = move |tx: &Tx| tx.outpoints().any(|coin| Some(coin) == funding);
-    let has_close = txs.iter().any(closes);
-    txs.iter().filter(move |tx| !has_close || closes(tx)).map(Tx::txid)
+/// Those of an arming's transactions that spend its `funding`. The others may only pay their fees.
+pub(crate) fn closes_of<'a>(
+    txs: impl Iterator<Item = &'a Tx>,
+    funding: Option<OutPoint>,
+) -> impl Iterator<Item = &'a Tx> {
+    txs.filter(move |tx| tx.outpoints().any(|coin| Some(coin) == funding))
+}
+
+/// The slot of `old`, if a call has its state. Without a funding to tell that by, the call must be its bump.
+fn claim_shown_by(record: &Record, old: &Record) -> Option<Claim> {
+    let claim = old.memo.as_ref()?.claim.as_ref()?;
+    let has = |tx: &Tx| record.find(&tx.txid()).is_some();
+    let funding = old.fuse.as_ref().and_then(|fuse| fuse.funding);
+    let mut closes = closes_of(old.submitted_txs(), funding).peekable();
+    let shows = match closes.peek() {
+        Some(_) => closes.any(has),
+        None => old.members.iter().any(has) && beats_a_member(record, old),
+    };
+    shows.then(|| claim.clone())
 }
 
 /// A call that only takes a record's fee coin does another job.

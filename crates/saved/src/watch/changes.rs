@@ -3,7 +3,7 @@
 //! One change is under way at a time, and takes all the calls that fit. So each is judged against a table that
 //! has every change before it. A long call goes in parts, with other work in between.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use ferro_chain::Txid;
 use ferro_wire::Moment;
@@ -15,6 +15,7 @@ use super::entry::{Entry, Removals, Replaced};
 use super::lateness::is_overtaken;
 use super::request::{Source, Step, WatchChange};
 use super::row::Stamped;
+use super::slots::RowSlot;
 use super::table::Table;
 use crate::calls::Calls;
 use crate::context::Context;
@@ -29,6 +30,8 @@ pub(super) struct Changes {
     pub replies: Vec<(CallId, Reply)>,
     /// The disarmings that have just been applied here, and must be at the other members too.
     disarmed: Vec<CallId>,
+    /// The states that a write in doubt has ended. They go on here, and the next start may lack them.
+    doubted_states: BTreeSet<RowSlot>,
     pub quota: Quota,
     /// For a table that has none yet.
     fresh_id: u64,
@@ -43,6 +46,7 @@ struct Waiting {
     /// Whether an earlier entry has taken a part of it.
     is_begun: bool,
     is_disarming: bool,
+    is_urgent: bool,
     /// Its reply whatever becomes of it, if it only clears away what a call has ended already.
     reply: Option<Reply>,
 }
@@ -51,8 +55,10 @@ struct UnderWay {
     way: Way,
     /// The calls that it has parts of. Only the last may have more.
     calls: Vec<Waiting>,
-    /// The transactions that it arms, and the keys of their slots.
+    /// The transactions that it arms.
     txids: Vec<(Txid, Submitter)>,
+    /// The slots of the states that it ends or renews.
+    states: BTreeSet<RowSlot>,
 }
 
 enum Way {
@@ -71,6 +77,7 @@ impl Changes {
             under_way,
             replies,
             disarmed,
+            doubted_states: BTreeSet::new(),
             quota: Quota::of(settings),
             fresh_id: seed | 1,
         }
@@ -83,6 +90,16 @@ impl Changes {
     pub fn clear_away(&mut self, id: CallId, change: WatchChange, reply: Reply) {
         self.waiting
             .push_back(Waiting { reply: Some(reply), ..Waiting::new(Some(id), change, None) });
+    }
+
+    /// Takes a change that rescues wait for, and puts it before every call.
+    pub fn push_urgent(&mut self, change: WatchChange) {
+        self.waiting.push_front(Waiting { is_urgent: true, ..Waiting::new(None, change, None) });
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        let under_way = self.under_way.iter().flat_map(|change| &change.calls);
+        under_way.chain(self.waiting.iter().take(2)).any(|call| call.is_urgent)
     }
 
     /// Whether a change that no client has asked for is not over.
@@ -107,11 +124,14 @@ impl Changes {
         }
     }
 
-    /// Whether an arming for the slot with this key has been judged, and is about to be acknowledged.
-    pub fn is_claiming(&self, key: Txid) -> bool {
-        self.under_way
-            .as_ref()
-            .is_some_and(|change| change.txids.iter().any(|(own, _)| *own == key))
+    /// Whether a change has been judged that ends the state in this row, and is about to be acknowledged.
+    pub fn is_ending(&self, slot: RowSlot) -> bool {
+        self.under_way.as_ref().is_some_and(|change| change.states.contains(&slot))
+    }
+
+    /// Whether the disk may have such a change although it has failed.
+    pub fn may_have_ended(&self, slot: RowSlot) -> bool {
+        self.doubted_states.contains(&slot)
     }
 
     pub fn poll_timeout(&self) -> Moment {
@@ -165,10 +185,10 @@ impl Changes {
             return;
         }
         let armed = entry.rows.iter().filter_map(|(_, row)| row.as_ref()?.item.armed());
-        let txids = Vec::from_iter(armed.clone().flat_map(|armed| {
-            let key = armed.memo.claim.as_ref().map(|claim| claim.key(armed.owner));
-            armed.txids.iter().copied().chain(key).map(|txid| (txid, armed.owner))
-        }));
+        let txids = armed.clone().flat_map(|it| it.txids.iter().map(|txid| (*txid, it.owner)));
+        let states = entry.rows.iter().map(|(slot, _)| *slot);
+        let (txids, states) =
+            (txids.collect(), states.filter(|slot| table.claimants.contains(*slot)).collect());
         let way = match &mut cx.log {
             // Even an empty entry is logged: a leader that has been replaced would answer from the past.
             Some(log) => {
@@ -202,7 +222,7 @@ impl Changes {
                 Err(error) => return self.fail(calls, || Reply::StorageFailed(error.clone())),
             },
         };
-        self.under_way = Some(UnderWay { way, calls, txids });
+        self.under_way = Some(UnderWay { way, calls, txids, states });
     }
 
     /// Whether this is the write of a change.
@@ -216,16 +236,21 @@ impl Changes {
         result: Result<(), StorageError>,
         apply: impl FnOnce(Judged) -> &'a Table,
     ) {
-        let Some(UnderWay { way: Way::Written(_, judged), calls, .. }) = self.under_way.take()
+        let Some(UnderWay { way: Way::Written(_, judged), calls, states, .. }) =
+            self.under_way.take()
         else {
             return;
         };
         match result {
-            Ok(()) => self.succeed(calls, apply(*judged)),
+            Ok(()) => {
+                self.doubted_states.retain(|slot| !states.contains(slot));
+                self.succeed(calls, apply(*judged))
+            }
             Err(error @ StorageError::Failed(_)) => {
                 self.fail(calls, || Reply::StorageFailed(error.clone()))
             }
             Err(error @ StorageError::InDoubt(_)) => {
+                self.doubted_states.extend(states);
                 self.fail(calls, || Reply::InDoubt(error.clone()))
             }
         }
@@ -317,7 +342,7 @@ impl Changes {
 impl Waiting {
     fn new(id: Option<CallId>, change: WatchChange, routing: Option<Routing>) -> Self {
         let (after, is_disarming) = (routing.map(|routing| routing.after), change.is_of_channel());
-        Self { id, after, change, is_begun: false, is_disarming, reply: None }
+        Self { id, after, change, is_begun: false, is_disarming, is_urgent: false, reply: None }
     }
 
     /// A reply that promises no effect does not fit a call that has had some.

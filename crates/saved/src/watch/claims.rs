@@ -2,57 +2,28 @@
 //!
 //! An arming may [claim](crate::Claim) a wallet's *slot*. The entry that adds it ends the lower sequences there, and
 //! leaves a tombstone that no lower one gets past. A wallet revokes its old state on that acknowledgement. So the arming
-//! is refused once the old state's time has come, and an old state fires only with [clearance](super::clearance).
-//! Members' tips differ, so a group logs a state's [`Release`] before it shows that state.
+//! is refused once an old state [may be public](super::shown), and an old state fires only with
+//! [clearance](super::clearance).
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ferro_chain::hashing::sha256;
-use ferro_chain::{ChainView, OutPoint, Txid};
-use ferro_pool::Pool;
+use ferro_chain::{OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
-use ferro_wire::Reader;
 
 use super::armed::{Armed, Arming};
-use super::row::{Item, Key, Removal, Row};
-use super::table::{Table, read};
-use crate::calls::bequest::state_of;
-use crate::context::Context;
-use crate::disk::Store;
-use crate::reached::Reached;
-use crate::records::Records;
+use super::row::{Key, Row, Shown};
+use super::shown::Signs;
+use super::slots::RowSlot;
+use super::table::read;
 use crate::{BadClaim, Claim, Reply, StorageError, Submitter};
-
-/// Says that a leader has found an armed record due, and so may have shown it.
-///
-/// It is stored as the mark of a slot that no wallet can name, so it ends no row, and travels as any tombstone does.
-#[derive(Clone, Copy)]
-pub(super) struct Release(Removal, Submitter);
-
-impl Release {
-    pub fn of(armed: &Armed) -> Self {
-        let hash = sha256(&[b"release", armed.id().as_ref()]);
-        let key = Reader::new(&hash).txid().expect("a hash has 32 bytes");
-        Self(Removal::Claims(key, 0), armed.owner)
-    }
-
-    pub fn is_logged(self, table: &Table, store: &Store) -> Result<bool, StorageError> {
-        Ok(!table.tombstones_for((self.0, self.1), store)?.is_empty())
-    }
-
-    pub fn into_item(self) -> Item {
-        Item::Tombstone(self.0, self.1)
-    }
-}
 
 /// Judges the armings of one entry.
 pub(super) struct Vetting<'a> {
-    table: &'a Table,
-    records: &'a Records,
-    pool: &'a Pool,
-    chain: &'a dyn ChainView,
+    signs: Signs<'a>,
     /// The timed ones that it has let in, by the coins that they spend.
     timed: BTreeMap<Submitter, Spendings>,
+    /// The same for the closes in slots, by their fundings: each one's slot, and a txid that names it.
+    closes: BTreeMap<(Submitter, OutPoint), (Txid, Txid)>,
 }
 
 type Spendings = BTreeMap<OutPoint, Vec<Spending>>;
@@ -66,81 +37,150 @@ struct Spending {
 }
 
 impl<'a> Vetting<'a> {
-    pub fn new(table: &'a Table, records: &'a Records, cx: &'a Context<'_>) -> Self {
-        Self { table, records, pool: cx.pool, chain: cx.chain, timed: BTreeMap::new() }
+    pub fn new(signs: Signs<'a>) -> Self {
+        Self { signs, timed: BTreeMap::new(), closes: BTreeMap::new() }
     }
 
     pub fn vet(&mut self, armed: &Armed) -> Result<(), Box<Reply>> {
-        let fault = match self.fault_in_slot(armed) {
-            Ok(None) => self.fault_in_coins(armed),
-            fault => fault,
-        };
-        fault.map_err(Reply::StorageFailed)?.map_or(Ok(()), |it| Err(Reply::Misarmed(it).into()))
+        let fault = self.fault_in(armed).map_err(Reply::StorageFailed)?;
+        fault.map_or(Ok(()), |it| Err(Reply::Misarmed(it).into()))
     }
 
-    fn fault_in_slot(&self, armed: &Armed) -> Result<Option<BadClaim>, StorageError> {
-        let Some(claim) = &armed.memo.claim else { return Ok(None) };
-        let (key, id) = (claim.key(armed.owner), armed.id());
-        let rows = self.table.claims(key, &self.records.store)?;
-        let highest = rows.iter().filter_map(|(_, row)| Some(row.item.claim()?.1)).max();
-        if let Some(highest) = highest.filter(|highest| *highest > claim.sequence) {
-            return Ok(Some(BadClaim::Lower(highest)));
-        }
-        let is_lower =
-            |other: &Claim| other.key(armed.owner) == key && other.sequence < claim.sequence;
-        let catalog = &self.records.catalog;
-        let is_offered = |txid: &Txid| {
-            let mut holders = catalog.candidates(Subject::Tx(*txid));
-            holders.any(|(_, it)| it.is_wanted() && it.submitter == armed.owner)
-        };
-        for old in rows.iter().filter_map(|(_, row)| row.item.armed()) {
-            let is_due = |arming: Arming| {
-                arming.missing_parents(self.pool, self.chain).is_empty() && !self.is_locked(&arming)
-                    || state_of(&arming.txs, old.funding).any(|txid| is_offered(&txid))
+    fn fault_in(&mut self, armed: &Armed) -> Result<Option<BadClaim>, StorageError> {
+        if let Some(own) = Shown::of(armed)
+            && let Ok(arming) = armed.open()
+        {
+            let fault = match self.fault_in_slot(own, (armed, &arming))? {
+                None => self.fault_in_channel(own.key, (armed, &arming))?,
+                fault => fault,
             };
-            if old.memo.claim.as_ref().is_some_and(is_lower)
-                && old.id() != id
-                && (old.open().is_ok_and(is_due)
-                    || Release::of(old).is_logged(self.table, &self.records.store)?)
-            {
-                return Ok(Some(BadClaim::Fired(name_of(old))));
+            if fault.is_some() {
+                return Ok(fault);
             }
         }
-        // A later bump has no slot, and goes on offering the state of the record that it has ended.
-        for (slot, _) in catalog.candidates(Subject::Tx(key)) {
-            let fired = self.records.get(slot)?;
-            if fired.memo.as_ref().and_then(|memo| memo.claim.as_ref()).is_some_and(is_lower)
-                && let Some(txid) = fired.txids(0).filter(is_offered).last()
-            {
-                return Ok(Some(BadClaim::Fired(txid)));
+        self.fault_in_coins(armed)
+    }
+
+    fn fault_in_slot(
+        &self,
+        Shown { key, sequence, .. }: Shown,
+        (armed, arming): (&Armed, &Arming),
+    ) -> Result<Option<BadClaim>, StorageError> {
+        let (table, store) = (self.signs.table, &self.signs.records.store);
+        let rows = table.claims(key, store)?;
+        let highest = rows.iter().filter_map(|(_, row)| Some(row.item.claim()?.1)).max();
+        if let Some(highest) = highest.filter(|highest| *highest > sequence) {
+            return Ok(Some(BadClaim::Lower(highest)));
+        }
+        let unwritten = table.unwritten_marks.get(&key).map(|it| it.sequence);
+        let shown = Shown::lowest(key, table, store)?.into_iter().chain(unwritten).min();
+        if let Some(shown) = shown.filter(|shown| *shown < sequence) {
+            return Ok(Some(BadClaim::Shown(shown)));
+        }
+        let Some(highest) = highest.filter(|highest| *highest < sequence) else { return Ok(None) };
+        let olds = rows.iter().filter_map(|(slot, row)| Some((*slot, row.item.armed()?)));
+        let mut olds = olds.peekable();
+        if olds.peek().is_none() {
+            return Ok(self.has_rival((armed, arming))?.then_some(BadClaim::Shown(highest)));
+        }
+        for (slot, old) in olds {
+            if self.may_be_public((slot, old), arming)? {
+                return Ok(Some(BadClaim::Shown(highest)));
             }
         }
         Ok(None)
     }
 
+    /// Beside a `new` arming an old state shows even without `funding`: it is what double-spends that.
+    fn may_be_public(
+        &self,
+        (slot, old): (RowSlot, &Armed),
+        new: &Arming,
+    ) -> Result<bool, StorageError> {
+        let Ok(arming) = old.open() else { return Ok(false) };
+        let coins = BTreeSet::from_iter(new.coins());
+        let is_replaced = |tx: &&Tx| {
+            tx.outpoints().any(|coin| coins.contains(&coin))
+                && new.all_txs().all(|own| own.txid() != tx.txid())
+        };
+        let is_unnamed = arming.closes().next().is_none();
+        let replaced = arming.all_txs().filter(|_| is_unnamed).filter(is_replaced);
+        Ok(self.signs.is_due(&arming)
+            || self.signs.is_public((slot, old), &arming)?
+            || self.signs.knows_any(replaced, old.owner)?)
+    }
+
+    /// A state that was disarmed has left no txid, and its wallet may have sent it since. So any other spend of the funding
+    /// counts as that state. Without `funding`, any double-spend by its own account does.
+    fn has_rival(&self, (armed, arming): (&Armed, &Arming)) -> Result<bool, StorageError> {
+        let Signs { pool, .. } = self.signs;
+        let is_other = |tx: &Tx| !armed.txids.contains(&tx.txid());
+        let funding = armed.funding.filter(|_| arming.closes().next().is_some());
+        if funding.and_then(|coin| pool.tx(pool.spender(&coin)?)).is_some_and(is_other) {
+            return Ok(true);
+        }
+        for coin in arming.coins().filter(|coin| funding.is_none_or(|own| own == *coin)) {
+            let is_rival = |tx: &Tx| is_other(tx) && tx.outpoints().any(|spent| spent == coin);
+            if self.signs.has_saved((Subject::Coin(coin), armed.owner), is_rival)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A close in another slot would stay armed, and fire after its wallet has revoked it.
+    fn fault_in_channel(
+        &mut self,
+        key: Txid,
+        (armed, arming): (&Armed, &Arming),
+    ) -> Result<Option<BadClaim>, StorageError> {
+        let is_close = |it: &Arming| it.coins().any(|coin| Some(coin) == armed.funding);
+        let Some(funding) = armed.funding.filter(|_| is_close(arming)) else { return Ok(None) };
+        let table = self.signs.table;
+        let bears = |slot: &RowSlot| {
+            table.claimants.contains(*slot)
+                && !table.fired.contains(*slot)
+                && table.census.owner(*slot) == armed.owner
+        };
+        for slot in table.listeners_of(Subject::Coin(funding)).into_iter().filter(bears) {
+            let row = read::<Row>(Key::Row(slot), &self.signs.records.store)?;
+            if let Some(other) = row.as_ref().and_then(|row| row.item.armed())
+                && Shown::of(other).is_some_and(|it| it.key != key)
+                && other.id() != armed.id()
+                && other.open().is_ok_and(|it| is_close(&it))
+            {
+                return Ok(Some(BadClaim::OtherSlot(name_of(other))));
+            }
+        }
+        let first = self.closes.entry((armed.owner, funding)).or_insert((key, name_of(armed)));
+        Ok((first.0 != key).then_some(BadClaim::OtherSlot(first.1)))
+    }
+
     /// Only a record that waits for nothing but its locks is *timed*.
     fn fault_in_coins(&mut self, armed: &Armed) -> Result<Option<BadClaim>, StorageError> {
         let arming = armed.awaited.is_empty().then(|| armed.open().ok()).flatten();
-        let Some(arming) = arming.filter(|arming| self.is_locked(arming)) else { return Ok(None) };
-        let (store, id, own) = (&self.records.store, armed.id(), spendings(armed, &arming));
-        let mut claimed = Vec::new();
+        let Some(arming) = arming.filter(|arming| self.signs.is_locked(arming)) else {
+            return Ok(None);
+        };
+        let (store, id, own) = (&self.signs.records.store, armed.id(), spendings(armed, &arming));
+        let (table, mut claimed) = (self.signs.table, Vec::new());
         if let Some(claim) = &armed.memo.claim {
             claimed.extend(
-                self.table.claims(claim.key(armed.owner), store)?.into_iter().map(|(slot, _)| slot),
+                table.claims(claim.key(armed.owner), store)?.into_iter().map(|(slot, _)| slot),
             );
         }
         // Very many slots may share a fee coin.
         let bears = |slot: &_| {
-            !self.table.fired.contains(*slot)
-                && self.table.census.owner(*slot) == armed.owner
+            !table.fired.contains(*slot)
+                && table.census.owner(*slot) == armed.owner
                 && (armed.memo.claim.is_none()
-                    || !self.table.claimants.contains(*slot)
+                    || !table.claimants.contains(*slot)
                     || claimed.contains(slot))
         };
-        let listeners = own.keys().flat_map(|coin| self.table.listeners_of(Subject::Coin(*coin)));
+        let listeners = own.keys().flat_map(|coin| table.listeners_of(Subject::Coin(*coin)));
         let mut slots = BTreeSet::from_iter(listeners.filter(bears));
         // A repeat that names no slot stays in its own.
-        let copies = self.table.holding((name_of(armed), Some(armed.owner)), store)?;
+        let copies = table.holding((name_of(armed), Some(armed.owner)), store)?;
         let copy = copies
             .iter()
             .find_map(|(slot, row)| Some((slot, row.item.armed().filter(|it| it.id() == id)?)));
@@ -167,10 +207,6 @@ impl<'a> Vetting<'a> {
             timed.entry(coin).or_default().extend(spendings);
         }
         Ok(fault)
-    }
-
-    fn is_locked(&self, arming: &Arming) -> bool {
-        arming.lock(&*Reached::of(self.chain)).is_some()
     }
 }
 

@@ -2,14 +2,14 @@
 //!
 //! Any other row fires at each member, since a late justice loses more than a needless one. An old state loses the whole
 //! channel. So it fires only at a node that has lost no records, and in a group only at the leader, once a majority has
-//! said after the row came due that it still leads, and has logged its [`Release`] for the next leader to find.
+//! said after the row came due that it still leads. Its slot is first [marked](super::shown), for the next leader or the
+//! next start to find.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferro_wire::Moment;
 
-use super::claims::Release;
 use super::request::{Source, Step, WatchChange};
 use super::row::Stamped;
 use super::slots::RowSlot;
@@ -19,36 +19,73 @@ use crate::reconciler::Reconciler;
 
 /// How often a node that holds rows back looks whether it may ask.
 const PERIOD: Duration = Duration::from_millis(100);
+/// How long a lone node waits for a mark to be written. A failed disk must not stop a close.
+const PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Clearance {
-    /// The rows that are due, each with its serial and the round that must be confirmed for it.
-    held: BTreeMap<RowSlot, (u64, u64)>,
+    /// The rows that are due.
+    due: BTreeMap<RowSlot, Due>,
     /// How many rounds have begun, and the last that was confirmed.
     rounds: (u64, u64),
     /// The token and the round of each question that is open. A leader has only a few.
     asked: BTreeMap<u64, u64>,
-    /// What the log lacks for the held rows.
-    unlogged: BTreeMap<RowSlot, Release>,
+    /// The rows whose slots are to be marked, with their serials.
+    unmarked: BTreeMap<RowSlot, u64>,
     next_at: Moment,
+    /// When the table's [unwritten marks](Table::unwritten_marks) are next tried.
+    marks_at: Moment,
+}
+
+/// What would tell the next leader, or the next start, that a state has fired.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Trace {
+    Mark,
+    /// Its row, which the chain alone makes due. That is enough for a lone node whose disk takes no mark.
+    DueRow,
+    Nothing,
+}
+
+#[derive(Clone, Copy)]
+struct Due {
+    serial: u64,
+    /// The one that must be confirmed for it.
+    round: u64,
+    since: Moment,
 }
 
 impl Clearance {
-    /// Whether a row that is due may fire now. If not, it is woken again. Its release is given if no log has that.
+    /// Whether a row that is due may fire now. If not, it is woken again.
     pub fn clears(
         &mut self,
         (slot, serial): (RowSlot, u64),
-        unlogged: Option<Release>,
+        trace: Trace,
         is_sure: bool,
         cx: &Context<'_>,
     ) -> bool {
-        let (begun, confirmed) = self.rounds;
-        let held = self.held.remove(&slot).filter(|(own, _)| *own == serial);
-        let is_agreed = unlogged.is_none() && held.is_some_and(|(_, it)| it <= confirmed);
-        let is_clear = is_sure && (cx.log.is_none() || is_agreed);
-        self.unlogged.extend(unlogged.filter(|_| is_sure && !is_clear).map(|it| (slot, it)));
-        self.held.extend((!is_clear).then_some((slot, (serial, begun + 1))));
+        let ((begun, confirmed), is_marked) = (self.rounds, trace == Trace::Mark);
+        let due = self.due.remove(&slot).filter(|due| due.serial == serial);
+        let since = due.filter(|_| is_sure).map_or(cx.clock.now, |due| due.since);
+        let is_clear = is_sure
+            && match cx.log {
+                Some(_) => is_marked && due.is_some_and(|due| due.round <= confirmed),
+                None => is_marked || trace == Trace::DueRow && since + PATIENCE <= cx.clock.now,
+            };
+        if is_sure && !is_marked {
+            self.mark(slot, serial);
+        }
+        self.due.extend((!is_clear).then_some((slot, Due { serial, round: begun + 1, since })));
         is_clear
+    }
+
+    /// Has the slot of this row marked. If that fails, it must be asked for again.
+    pub fn mark(&mut self, slot: RowSlot, serial: u64) {
+        self.unmarked.insert(slot, serial);
+    }
+
+    /// A lone node has written some marks.
+    pub fn handle_marked(&mut self) {
+        self.next_at = Moment::START;
     }
 
     /// Asks for the rows that are held, if this node could fire them.
@@ -57,48 +94,66 @@ impl Clearance {
             return;
         }
         self.next_at = cx.clock.now + PERIOD;
-        self.held.retain(|slot, _| table.claimants.contains(*slot) && !table.fired.contains(*slot));
+        self.due.retain(|slot, _| table.claimants.contains(*slot) && !table.fired.contains(*slot));
         if !is_sure(reconciler, cx) {
             return self.asked.clear();
         }
         self.rounds.0 += 1;
         match cx.log.as_mut() {
             Some(log) => _ = self.asked.insert(log.confirm(), self.rounds.0),
-            None => {
-                std::mem::take(&mut self.held).into_keys().for_each(|it| table.woken.insert(it))
-            }
+            None => self.due.keys().for_each(|slot| table.woken.insert(*slot)),
         }
     }
 
-    /// The change that logs the releases. If it fails, the next round asks for them again.
-    pub fn poll_releases(
+    /// The change that writes the marks which rows and records call for.
+    pub fn poll_marks(
         &mut self,
+        table: &mut Table,
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Option<WatchChange> {
-        let stamp = || Some(reconciler.records.store.stamps.take(cx.clock));
-        let add = |release: Release| Step::Add(Stamped(release.into_item(), stamp()), None);
-        let releases = std::mem::take(&mut self.unlogged);
-        (!releases.is_empty())
-            .then(|| WatchChange::of(Source::Node, releases.into_values().map(add)))
+        let rows = std::mem::take(&mut self.unmarked).into_iter();
+        let mut steps = Vec::from_iter(rows.map(|(slot, serial)| Step::Show { slot, serial }));
+        if !table.unwritten_marks.is_empty() && self.marks_at <= cx.clock.now {
+            self.marks_at = cx.clock.now + PERIOD;
+            let (store, mut marks) =
+                (&reconciler.records.store, std::mem::take(&mut table.unwritten_marks));
+            marks.retain(|_, mark| mark.is_written(table, store) != Ok(true));
+            let stamp = || Some(store.stamps.take(cx.clock));
+            let may_write = cx.log.as_deref().is_none_or(|log| log.may_judge());
+            let items = marks.values().filter(|_| may_write).map(|mark| mark.into_item());
+            steps.extend(items.map(|item| Step::Add(Stamped(item, stamp()), None)));
+            table.unwritten_marks = marks;
+        }
+        (!steps.is_empty()).then(|| WatchChange::of(Source::Node, steps))
     }
 
     pub fn handle_confirmed(&mut self, token: u64, table: &mut Table) {
         if let Some((_, round)) = self.asked.extract_if(..=token, |_, _| true).last() {
             self.rounds.1 = round;
-            let cleared = self.held.iter().filter(|(_, (_, own))| *own <= round);
+            let cleared = self.due.iter().filter(|(_, due)| due.round <= round);
             cleared.for_each(|(slot, _)| table.woken.insert(*slot));
         }
     }
 
     /// The row is no longer due, after a reorganization.
     pub fn forget(&mut self, slot: RowSlot) {
-        self.held.remove(&slot);
-        self.unlogged.remove(&slot);
+        if self.due.remove(&slot).is_some() {
+            self.unmarked.remove(&slot);
+        }
     }
 
     pub fn poll_timeout(&self) -> Moment {
-        if self.held.is_empty() { Moment::NEVER } else { self.next_at }
+        if self.due.is_empty() { Moment::NEVER } else { self.next_at }
+    }
+
+    /// When [`poll_marks`](Self::poll_marks) may have something.
+    pub fn marks_timeout(&self, table: &Table) -> Moment {
+        match (self.unmarked.is_empty(), table.unwritten_marks.is_empty()) {
+            (false, _) => Moment::START,
+            (true, false) => self.marks_at,
+            (true, true) => Moment::NEVER,
+        }
     }
 }
 

@@ -10,7 +10,8 @@ use super::armed::{Armed, Arming};
 use super::claims::Vetting;
 use super::entry::{Entry, Removals};
 use super::request::{MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
-use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Stamped};
+use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Shown, Stamped};
+use super::shown::{Signs, former_mark};
 use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, read};
 use crate::context::Context;
@@ -47,7 +48,10 @@ pub(super) struct PendingEntry<'a> {
     class: Option<(Source, bool)>,
     added: BTreeSet<RowId>,
     ended: BTreeSet<RowSlot>,
+    signs: Signs<'a>,
     vetting: Vetting<'a>,
+    /// Whether a leader of d8508d99 may follow this one.
+    may_revert: bool,
     watched: usize,
     armed_bytes: u64,
     /// The watches and the armed bytes that it adds for each account.
@@ -102,7 +106,7 @@ impl<'a> PendingEntry<'a> {
             table.head.last_serial / SERIALS_PER_MS > cx.clock.unix_ms + QUICKEST_ROLLBACK_MS;
         let id = if table.head.id == 0 || are_serials_ahead { fresh_id } else { table.head.id };
         let last_serial = table.head.last_serial.max(cx.clock.unix_ms * SERIALS_PER_MS);
-        let judged_at = records.highest_index();
+        let (judged_at, signs) = (records.highest_index(), Signs::new(table, records, cx));
         Self {
             entry: Entry { head: Head { id, last_serial }, judged_at, ..Entry::default() },
             table,
@@ -115,7 +119,9 @@ impl<'a> PendingEntry<'a> {
             class: None,
             added: BTreeSet::new(),
             ended: BTreeSet::new(),
-            vetting: Vetting::new(table, records, cx),
+            signs,
+            vetting: Vetting::new(signs),
+            may_revert: !cx.has_fourth_format(),
             watched: table.watched_count(),
             armed_bytes: table.armed_bytes,
             taken: BTreeMap::new(),
@@ -172,12 +178,13 @@ impl<'a> PendingEntry<'a> {
                     self.remove((removal, owner, stamp), after, change)
                 }
                 Step::Add(stamped, finding) => self.put((stamped, finding), after, change),
-                Step::End { slot, serial, ending } => self.row_in(slot).map(|row| {
-                    if row.is_some_and(|row| row.serial == serial) {
-                        self.end(slot, serial, ending);
+                Step::Show { slot, serial } => self.show((slot, serial), change).map(|()| true),
+                Step::End { slot, serial, ending } => match self.row_in(slot) {
+                    Ok(Some(row)) if row.serial == serial => {
+                        self.end((slot, &row), ending, change).map(|()| true)
                     }
-                    true
-                }),
+                    other => other.map(|_| true),
+                },
             };
             if is_timely != Ok(true) {
                 self.entry.rows.truncate(before.0);
@@ -298,6 +305,11 @@ impl<'a> PendingEntry<'a> {
                 let stamps = &self.records.store.stamps;
                 let stamp = stamp.unwrap_or_else(|| stamps.take(self.clock));
                 change.outcome = ImportOutcome::Saved;
+                if let Some((slot, old)) =
+                    copy.as_ref().filter(|(_, old)| old.item.claim() != item.claim())
+                {
+                    self.keep_shown((*slot, old), change)?;
+                }
                 if let Some(claim) = item.claim() {
                     self.claim(claim, item.owner(), (Some(id), Some(stamp)), change)?;
                 }
@@ -323,7 +335,7 @@ impl<'a> PendingEntry<'a> {
             if row.item.is_tombstone() {
                 old_mark = Some((slot, row));
             } else if row.item.claim() < mark.claim() && Some(row.item.id()) != renewed {
-                self.end(slot, row.serial, Some(Ending::Superseded));
+                self.end((slot, &row), Some(Ending::Superseded), change)?;
             }
         }
         self.added.insert(mark.id());
@@ -461,7 +473,7 @@ impl<'a> PendingEntry<'a> {
             if after.is_some_and(|after| after <= row.judged_at) {
                 return Ok(false);
             }
-            self.end(slot, row.serial, row.item.armed().map(|_| Ending::Abandoned));
+            self.end((slot, &row), row.item.armed().map(|_| Ending::Abandoned), change)?;
         }
         if let Some(next) = next {
             change.progress = next;
@@ -475,10 +487,55 @@ impl<'a> PendingEntry<'a> {
         Ok(true)
     }
 
-    fn end(&mut self, slot: RowSlot, serial: u64, ending: Option<Ending>) {
+    fn end(
+        &mut self,
+        (slot, row): (RowSlot, &Row),
+        ending: Option<Ending>,
+        change: &mut WatchChange,
+    ) -> Result<(), StorageError> {
+        self.keep_shown((slot, row), change)?;
         self.ended.insert(slot);
         self.entry.rows.push((slot, None));
-        self.entry.endings.extend(ending.map(|ending| (serial, ending)));
+        self.entry.endings.extend(ending.map(|ending| (row.serial, ending)));
+        Ok(())
+    }
+
+    /// A row that is about to go may be all that tells of a public state.
+    fn keep_shown(
+        &mut self,
+        (slot, row): (RowSlot, &Row),
+        change: &mut WatchChange,
+    ) -> Result<(), StorageError> {
+        if let Some(armed) = row.item.armed()
+            && let Some(shown) = Shown::of(armed)
+            && let Ok(arming) = armed.open()
+            && (self.signs.is_due(&arming) || self.signs.is_public((slot, armed), &arming)?)
+        {
+            self.mark(shown.into_item(), change)?;
+        }
+        Ok(())
+    }
+
+    fn show(
+        &mut self,
+        (slot, serial): (RowSlot, u64),
+        change: &mut WatchChange,
+    ) -> Result<(), StorageError> {
+        let row = self.row_in(slot)?.filter(|row| row.serial == serial);
+        let Some(armed) = row.as_ref().and_then(|row| row.item.armed()) else { return Ok(()) };
+        let former = self.may_revert.then(|| former_mark(armed));
+        let mut marks = Shown::of(armed).map(Shown::into_item).into_iter().chain(former);
+        marks.try_for_each(|mark| self.mark(mark, change))
+    }
+
+    /// No quota refuses this, and its call's outcome stays as it is.
+    fn mark(&mut self, mark: Item, change: &mut WatchChange) -> Result<(), StorageError> {
+        if let Some(claim) = mark.claim().filter(|_| !self.added.contains(&mark.id())) {
+            let (outcome, stamp) = (change.outcome, self.records.store.stamps.take(self.clock));
+            self.claim(claim, mark.owner(), (None, Some(stamp)), change)?;
+            change.outcome = outcome;
+        }
+        Ok(())
     }
 
     /// A member's own rows are not the log's to change.

@@ -9,7 +9,7 @@
 //! | [`census`], [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`request`], [`claims`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
+//! | [`request`], [`shown`], [`claims`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
 //! | [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`removal`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
@@ -39,6 +39,7 @@ mod row;
 mod salvage;
 mod scan;
 mod search;
+mod shown;
 mod slots;
 mod spend;
 mod table;
@@ -249,7 +250,10 @@ impl Watcher {
         store: &mut Store,
         chain: &dyn ChainView,
     ) {
-        let Self { table, scan, removals, changes, .. } = self;
+        let Self { table, scan, removals, changes, waking, .. } = self;
+        if result.is_ok() && changes.has_urgent() {
+            waking.clearance.handle_marked();
+        }
         changes.handle_written(result, |Judged(entry, replaced)| {
             entry.apply(replaced, (table, scan, removals), store, chain);
             table
@@ -418,7 +422,11 @@ impl Watcher {
 
     pub fn poll_timeout(&self, is_ready: bool) -> Moment {
         let waking_at = if is_ready {
-            self.waking.poll_timeout(&self.table).min(self.unapplied.poll_timeout())
+            let marks_at = match self.changes.has_urgent() {
+                true => Moment::NEVER,
+                false => self.waking.clearance.marks_timeout(&self.table),
+            };
+            self.waking.poll_timeout(&self.table).min(self.unapplied.poll_timeout()).min(marks_at)
         } else {
             Moment::NEVER
         };
@@ -443,12 +451,14 @@ impl Watcher {
             self.waking.run_slice(parts, cx);
             let may_end =
                 || cx.log.as_ref().is_none_or(|log| log.may_judge()) && !changes.has_own_change();
-            let releases = match changes.has_own_change() {
-                true => None,
-                false => self.waking.clearance.poll_releases(parts.reconciler, cx),
-            };
-            if let Some(change) = releases.or_else(|| self.waking.poll_ended(may_end, parts, cx)) {
+            if let Some(change) = self.waking.poll_ended(may_end, parts, cx) {
                 self.changes.push(None, change, None);
+            }
+            if !self.changes.has_urgent()
+                && let Some(marks) =
+                    self.waking.clearance.poll_marks(&mut self.table, reconciler, cx)
+            {
+                self.changes.push_urgent(marks);
             }
         }
         for slot in std::mem::take(&mut self.leaving) {

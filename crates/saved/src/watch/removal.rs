@@ -6,13 +6,14 @@
 use std::collections::BTreeSet;
 
 use ferro_chain::{ChainView, OutPoint, Txid};
+use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
 use super::Watcher;
 use super::adoption::is_needless;
 use super::request::WatchChange;
-use super::row::{Item, Removal, Stamped};
-use crate::catalog::Entry;
+use super::row::{Item, Removal, Shown, Stamped};
+use crate::catalog::{Entry, RecordSlot};
 use crate::disk::Store;
 use crate::reconciler::Reconciler;
 use crate::record::{ArmedRows, Fuse, Record, Submitter};
@@ -74,14 +75,14 @@ impl Watcher {
         })
     }
 
-    /// Looks at the channels that have had a new firing or tombstone. One that cannot be read is left for the next time.
+    /// Looks at the channels and slots that have had a new record or tombstone. One that cannot be read is left for the next time.
     pub fn end_disarmed(
         &mut self,
         reconciler: &mut Reconciler,
         chain: &dyn ChainView,
     ) -> Result<(), StorageError> {
         reconciler.records.channels_to_check.extend(self.table.just_disarmed.drain(..));
-        let mut result = Ok(());
+        let mut result = self.end_outranked(reconciler, chain);
         for funding in std::mem::take(&mut reconciler.records.channels_to_check) {
             if let Err(error) = self.end_firings(funding, reconciler, chain) {
                 reconciler.records.channels_to_check.insert(funding);
@@ -114,23 +115,44 @@ impl Watcher {
             {
                 continue;
             }
-            let parts = records.remainders_of(slot, &record)?;
-            for slot in parts.into_iter().chain([slot]) {
-                match reconciler
-                    .records
-                    .catalog
-                    .get(slot)
-                    .map(|it| it.is_parked() && it.is_of_group)
-                {
-                    Some(true) => reconciler.end(
-                        slot,
-                        Some(&*reconciler.records.get(slot)?),
-                        Ending::Abandoned,
-                    ),
-                    Some(false) => reconciler.retire(slot, Ending::Abandoned, chain),
-                    None => {}
+            end_with_parts((slot, &record), Ending::Abandoned, reconciler, chain)?;
+        }
+        Ok(())
+    }
+
+    /// Has the slots of new records marked, and ends the records whose slots have had higher sequences. Only a restore
+    /// or a late call brings those together.
+    fn end_outranked(
+        &mut self,
+        reconciler: &mut Reconciler,
+        chain: &dyn ChainView,
+    ) -> Result<(), StorageError> {
+        let table = &mut self.table;
+        for (claim, owner) in reconciler.records.claims_to_check.drain(..) {
+            let shown = Shown { key: claim.key(owner), sequence: claim.sequence, owner };
+            let lowest = table.unwritten_marks.entry(shown.key).or_insert(shown);
+            lowest.sequence = lowest.sequence.min(shown.sequence);
+            table.just_claimed.push(shown.key);
+        }
+        while let Some(&key) = table.just_claimed.last() {
+            let holders = reconciler.records.catalog.candidates(Subject::Tx(key));
+            for slot in BTreeSet::from_iter(holders.map(|(slot, _)| slot)) {
+                let records = &reconciler.records;
+                if !records.catalog.get(slot).is_some_and(Entry::is_wanted) {
+                    continue;
+                }
+                let record = records.get(slot)?;
+                let claim = record.memo.as_ref().and_then(|memo| memo.claim.as_ref());
+                let Some(claim) = claim.filter(|it| it.key(record.submitter) == key) else {
+                    continue;
+                };
+                let mut rows = table.claims(key, &records.store)?.into_iter();
+                let own = Some((key, claim.sequence));
+                if rows.any(|(at, row)| !table.is_own(at) && row.item.claim() > own) {
+                    end_with_parts((slot, &record), Ending::Superseded, reconciler, chain)?;
                 }
             }
+            table.just_claimed.pop();
         }
         Ok(())
     }
@@ -145,4 +167,20 @@ impl Watcher {
             self.table.tombstones_for((Removal::Channel(funding), owner), store)?.into_iter();
         Ok(found.filter(|(slot, _)| !self.table.is_own(*slot)).map(|(_, row)| row.stamp).max())
     }
+}
+
+fn end_with_parts(
+    (slot, record): (RecordSlot, &Record),
+    ending: Ending,
+    reconciler: &mut Reconciler,
+    chain: &dyn ChainView,
+) -> Result<(), StorageError> {
+    for slot in reconciler.records.remainders_of(slot, record)?.into_iter().chain([slot]) {
+        match reconciler.records.catalog.get(slot).map(|it| it.is_parked() && it.is_of_group) {
+            Some(true) => reconciler.end(slot, Some(&*reconciler.records.get(slot)?), ending),
+            Some(false) => reconciler.retire(slot, ending, chain),
+            None => {}
+        }
+    }
+    Ok(())
 }

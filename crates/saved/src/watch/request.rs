@@ -35,7 +35,7 @@ pub(super) enum Source {
     Call,
     /// It is from a backup or a member's own disk. Stamps say what came after it.
     Copy,
-    /// The node ends rows that have done their job, or logs the releases of those that are due.
+    /// The node ends rows that have done their job, or marks the states that it shows.
     Node,
 }
 
@@ -43,6 +43,8 @@ pub(super) enum Source {
 pub(super) enum Step {
     /// With what a backup knows of its spend. A tombstone also removes the rows that it ends.
     Add(Stamped, Option<Box<Finding>>),
+    /// [Marks](super::shown) the state in this row as shown, if that still has this serial.
+    Show { slot: RowSlot, serial: u64 },
     /// Removes the row in this slot, if it still has this serial. Without an ending, nobody is told.
     End { slot: RowSlot, serial: u64, ending: Option<Ending> },
 }

@@ -83,6 +83,18 @@ pub(super) enum Removal {
     Claims(Txid, u64),
 }
 
+/// Says that the state with this sequence [may be public](super::shown).
+///
+/// It is stored as the highest sequence of a slot that no wallet can name, so it ends no row, and travels as any tombstone
+/// does. The sequence is inverted there, so that the lowest one stays.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Shown {
+    /// That of the wallet's slot.
+    pub key: Txid,
+    pub sequence: u64,
+    pub owner: Submitter,
+}
+
 /// No two rows have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum RowId {

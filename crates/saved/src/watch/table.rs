@@ -9,7 +9,7 @@ use ferro_wire::WireError;
 use super::armed::Armed;
 use super::census::Census;
 use super::codec::Codec;
-use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Removal, Row, Size};
+use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Removal, Row, Shown, Size};
 use super::slots::{RowSlot, RowSlotSet};
 use crate::disk::Store;
 use crate::index::SubjectIndex;
@@ -35,6 +35,10 @@ pub(super) struct Table {
     pub tombstones_by_age: BTreeSet<(u64, RowSlot)>,
     /// The channels that have got one since their fired records were last looked at.
     pub just_disarmed: Vec<OutPoint>,
+    /// The keys of the wallets' slots whose highest sequences have risen since then.
+    pub just_claimed: Vec<Txid>,
+    /// The marks that records call for and the table lacks, by their slots' keys. They count as if they were written.
+    pub unwritten_marks: BTreeMap<Txid, Shown>,
     /// Those of the slots that hold armed records, and the disk that those take.
     pub armed: RowSlotSet,
     pub armed_bytes: u64,
@@ -96,6 +100,8 @@ impl Table {
             tombstones: RowSlotSet::default(),
             tombstones_by_age: BTreeSet::new(),
             just_disarmed: Vec::new(),
+            just_claimed: Vec::new(),
+            unwritten_marks: BTreeMap::new(),
             listeners: RowSlotSet::default(),
             listening: BTreeSet::new(),
             index: SubjectIndex::with_capacity(seed, size.index_words as usize),
@@ -312,8 +318,10 @@ impl Table {
         self.lower_mark(row.serial.saturating_sub(1), store);
         self.save_size(store);
         self.index.insert(row.item.subjects(), slot.0);
-        if let Item::Tombstone(Removal::Channel(funding), _) = row.item {
-            self.just_disarmed.push(funding);
+        match row.item {
+            Item::Tombstone(Removal::Channel(funding), _) => self.just_disarmed.push(funding),
+            Item::Tombstone(Removal::Claims(key, _), _) => self.just_claimed.push(key),
+            _ => {}
         }
         if let Some(funding) = self.add(slot, row) {
             if self.channel(funding, RowSlot(0)).next().is_none() {
@@ -428,7 +436,8 @@ impl Table {
                 self.armed_bytes += armed.disk_bytes();
                 armed.memo.claim.is_some().then(|| self.claimants.insert(slot));
                 // The very next arming must find it, if that spends the same coin.
-                if let Some(Ok(arming)) = armed.awaited.is_empty().then(|| armed.open()) {
+                let may_contest = armed.awaited.is_empty() || armed.memo.claim.is_some();
+                if let Some(Ok(arming)) = may_contest.then(|| armed.open()) {
                     self.listen(slot, arming.coins().map(Subject::Coin));
                 }
             }

@@ -10,22 +10,22 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ferro_chain::{ChainView, DiskAllowance};
+use ferro_chain::{ChainView, DiskAllowance, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
 use super::adoption::is_needless;
-use super::armed::Lock;
+use super::armed::{Arming, Lock};
 use super::changes::Changes;
-use super::claims::Release;
-use super::clearance::{Clearance, is_sure};
+use super::clearance::{Clearance, Trace, is_sure};
 use super::codec::Codec;
 use super::contests::Contests;
 use super::deadline::count_start;
 use super::parents::Parents;
 use super::request::{Source, Step, WatchChange};
-use super::row::{BlockId, Finding, Key, Row};
+use super::row::{BlockId, Finding, Key, Row, Shown};
 use super::scan::Scan;
+use super::shown::{Signs, has_former_mark};
 use super::slots::RowSlot;
 use super::table::{Table, read};
 use crate::calls::Calls;
@@ -53,7 +53,8 @@ pub(super) struct Waking {
     round: (RowSlot, Moment),
     keep_blocks: u32,
     held_until: Moment,
-    /// The rows that wait for a call which is about to end them, or for a parent's reconciliation, and when they are next checked.
+    /// The rows that wait for a call which is about to end them, a parent's reconciliation or a mark, and when they are
+    /// next checked.
     put_off: (BTreeSet<RowSlot>, Moment),
     contests: Contests,
     pub clearance: Clearance,
@@ -194,6 +195,7 @@ impl Waking {
         let is_awaiting = armed.lacks_awaited_parent(cx.pool, chain);
         // Nearly every row ends here, before its transactions are hashed.
         if is_awaiting
+            && armed.memo.claim.is_none()
             && row.item.subjects().all(|it| records.catalog.candidates(it).next().is_none())
         {
             self.follow_funding((slot, &row), parts, cx);
@@ -203,6 +205,7 @@ impl Waking {
         if is_needless((slot, &row), parts.table, records)? {
             return Ok(());
         }
+        self.mark_if_public((slot, &row), &arming, parts, cx)?;
         let mut fired = row.fired(armed, arming.clone(), parts.table.index_of(slot, &row));
         let parents = Parents::of(&arming, parts.reconciler, cx)?;
         // Nothing would tell when only its fee begins to keep a saved parent out.
@@ -228,7 +231,7 @@ impl Waking {
             {
                 self.put_off.0.insert(slot);
             }
-            None if !self.is_cleared((slot, &row), parts, cx) => {}
+            None if !self.is_cleared((slot, &row), &arming, parts, cx) => {}
             None => {
                 if armed.blocks().is_some() {
                     fired.fuse.start = count_start((&arming, armed), &parents, cx);
@@ -255,16 +258,48 @@ impl Waking {
     fn is_cleared(
         &mut self,
         (slot, row): (RowSlot, &Row),
+        arming: &Arming,
         parts: &Parts<'_>,
         cx: &Context<'_>,
     ) -> bool {
-        row.item.armed().zip(row.item.claim()).is_none_or(|(armed, (key, _))| {
-            let store = &parts.reconciler.records.store;
-            let unlogged =
-                Some(Release::of(armed)).filter(|it| it.is_logged(parts.table, store) != Ok(true));
-            let is_sure = is_sure(parts.reconciler, cx) && !parts.changes.is_claiming(key);
-            self.clearance.clears((slot, row.serial), unlogged, is_sure, cx)
-        })
+        let Some((armed, shown)) = row.item.armed().and_then(|it| Some((it, Shown::of(it)?)))
+        else {
+            return true;
+        };
+        let (table, store) = (&*parts.table, &parts.reconciler.records.store);
+        let is_marked = shown.is_written(table, store) == Ok(true)
+            && (cx.has_fourth_format() || has_former_mark(armed, table, store) == Ok(true));
+        let is_sure = is_sure(parts.reconciler, cx) && !parts.changes.is_ending(slot);
+        let chain = Reached::of(cx.chain);
+        let is_confirmed = |parent: &Txid| chain.confirmed_height(parent).is_some();
+        let trace = if is_marked {
+            Trace::Mark
+        } else if !parts.changes.may_have_ended(slot) && arming.parents().iter().all(is_confirmed) {
+            Trace::DueRow
+        } else {
+            Trace::Nothing
+        };
+        self.clearance.clears((slot, row.serial), trace, is_sure, cx)
+    }
+
+    /// The pool may drop a state, and the trimmer its record, while its row sleeps on.
+    fn mark_if_public(
+        &mut self,
+        (slot, row): (RowSlot, &Row),
+        arming: &Arming,
+        parts: &Parts<'_>,
+        cx: &Context<'_>,
+    ) -> Result<(), StorageError> {
+        let records = &parts.reconciler.records;
+        if let Some(armed) = row.item.armed()
+            && let Some(shown) = Shown::of(armed)
+            && Signs::new(parts.table, records, cx).is_public((slot, armed), arming)?
+            && !shown.is_written(parts.table, &records.store)?
+        {
+            self.clearance.mark(slot, row.serial);
+            self.put_off.0.insert(slot);
+        }
+        Ok(())
     }
 
     /// Sees to the end of a row that lacks a parent, if its funding is spent. Returns whether that is.

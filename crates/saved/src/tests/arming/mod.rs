@@ -10,6 +10,7 @@ mod parents;
 mod repeats;
 mod restored;
 mod restoring;
+mod shown;
 mod slots;
 mod stamps;
 mod telling;

@@ -3,14 +3,14 @@
 use super::*;
 use crate::{BadClaim, Claim, Incomplete, Log, Loss, Memo};
 
-const LOCK_HEIGHT: u32 = 2;
+pub(super) const LOCK_HEIGHT: u32 = 2;
 
-fn state(sequence: u64) -> Tx {
+pub(super) fn state(sequence: u64) -> Tx {
     spend(&[coin(0)], 9_000 - 1_000 * sequence).lock_time(LOCK_HEIGHT).build()
 }
 
 impl Rig {
-    fn begin_claim(&mut self, sequence: u64) {
+    pub(super) fn begin_claim(&mut self, sequence: u64) {
         self.begin_claim_of(&state(sequence), sequence);
     }
 
@@ -18,27 +18,31 @@ impl Rig {
         self.begin_claim_by(package(tx), sequence);
     }
 
-    fn begin_claim_by(&mut self, arming: Arming, sequence: u64) {
+    pub(super) fn begin_claim_by(&mut self, arming: Arming, sequence: u64) {
+        self.begin_claim_in("close", arming, sequence);
+    }
+
+    pub(super) fn begin_claim_in(&mut self, slot: &str, arming: Arming, sequence: u64) {
         // The ledger's rules have no slots.
         self.audit = None;
         let armed = arming.vet(&self.pool, &self.chain).unwrap().unwrap();
-        let claim = Some(Claim { slot: "close".parse().unwrap(), sequence });
+        let claim = Some(Claim { slot: slot.parse().unwrap(), sequence });
         let sequence =
             Sequence { memo: Memo { claim, ..Memo::default() }.shared(), ..Sequence::default() };
         self.with(|saved, cx| saved.handle_arming(CallId(0), armed, sequence, cx));
     }
 
-    fn claim(&mut self, sequence: u64) -> Reply {
+    pub(super) fn claim(&mut self, sequence: u64) -> Reply {
         self.begin_claim(sequence);
         self.reply(CallId(0))
     }
 
-    fn end_locks(&mut self) {
+    pub(super) fn end_locks(&mut self) {
         (0..LOCK_HEIGHT).for_each(|_| self.mine(&[]));
         self.run_for(Duration::from_secs(5));
     }
 
-    fn shown_states(&self) -> Vec<u64> {
+    pub(super) fn shown_states(&self) -> Vec<u64> {
         (0..9).filter(|sequence| self.pool.contains(&state(*sequence).txid())).collect()
     }
 }
@@ -166,11 +170,11 @@ fn a_successor_that_lacks_any_blocks_refuses_the_state_after_a_public_one() {
         new.settle();
         new.restart();
         new.lead(true);
-        assert!(matches!(new.claim(2), Reply::Misarmed(BadClaim::Fired(_))), "{blocks}");
+        assert!(matches!(new.claim(2), Reply::Misarmed(BadClaim::Shown(_))), "{blocks}");
         assert!(!new.pool.contains(&first.txid()));
         new.answer(Request::Abandon(first.txid()));
         new.finish();
-        assert!(matches!(new.claim(2), Reply::Watching(Ok(_))));
+        assert!(matches!(new.claim(2), Reply::Misarmed(BadClaim::Shown(1))));
     }
 }
 
@@ -181,7 +185,7 @@ fn the_next_state_is_taken_until_the_old_one_is_due() {
         rig.mine(&[]);
         assert!(matches!(rig.claim(2), Reply::Watching(Ok(_))));
         rig.mine(&[]);
-        assert!(matches!(rig.claim(3), Reply::Misarmed(BadClaim::Fired(_))));
+        assert!(matches!(rig.claim(3), Reply::Misarmed(BadClaim::Shown(_))));
     }
 }
 
@@ -207,11 +211,11 @@ fn the_next_state_is_refused_once_its_wallet_has_submitted_the_old_one() {
             assert!(matches!(rig.reply(CallId(0)), Reply::Watching(Ok(_))));
             for fee_sat in [3_000, 9_000] {
                 is_armed_first.then(|| close(&mut rig, fee_sat));
-                assert!(matches!(rig.claim(2), Reply::Misarmed(BadClaim::Fired(_))), "{fee_coin}");
+                assert!(matches!(rig.claim(2), Reply::Misarmed(BadClaim::Shown(_))), "{fee_coin}");
             }
             rig.answer(Request::Abandon(commitment.txid()));
             rig.finish();
-            assert!(matches!(rig.claim(2), Reply::Watching(Ok(_))), "{fee_coin}");
+            assert!(matches!(rig.claim(2), Reply::Misarmed(BadClaim::Shown(1))), "{fee_coin}");
         }
     }
 }
