@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-760 of 912 are fixed, and 10 are physical limits.
+760 of 913 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -78,6 +78,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Among very many records, a slot can refuse its next state for an unrelated payment. ([Details](unrelated-record-freezes-a-slot.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
+- If every member of a group is incomplete, and all restart before the restore has ended, the group can stay without a leader for good. Back up a member, empty all the data directories, and restore both files. ([Details](incomplete-group-hangs-after-a-restart.md))
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - An armed claim can fire while a rival of its evicted parent is pooled. ([Details](armed-claim-fires-beside-its-parents-rival.md))
@@ -640,6 +641,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [former-leader-keeps-a-call-parked](former-leader-keeps-a-call-parked.md) | 2 | crash or hang | fixed |
 | [gateway-that-loses-only-the-leader-stops](gateway-that-loses-only-the-leader-stops.md) | 2 | crash or hang | fixed |
 | [group-without-logs-gets-no-leader](group-without-logs-gets-no-leader.md) | 2 | crash or hang | **open** |
+| [incomplete-group-hangs-after-a-restart](incomplete-group-hangs-after-a-restart.md) | 2 | crash or hang | **open** |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
 | [leader-floods-a-member-with-one-append](leader-floods-a-member-with-one-append.md) | 2 | crash or hang | fixed |
 | [longest-log-on-a-full-disk-stops-the-group](longest-log-on-a-full-disk-stops-the-group.md) | 2 | crash or hang | fixed |
