@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-760 of 913 are fixed, and 10 are physical limits.
+760 of 915 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -47,6 +47,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A group that returns to take its stand-in's merge can fire a state that was revoked meanwhile. ([Details](returning-group-publishes-a-state-revoked-at-its-stand-in.md))
 - Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
 - One account's large bumps can fill the node's quota for open records. ([Details](accounts-bumps-fill-the-nodes-quota.md))
+- One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
+- One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
 - A builder can have an honest relay shut out by its peers for ten minutes, with one invalid block. A peer that has the relay in `peers.addnode` takes it back. ([Details](oversized-transaction-shuts-out-a-relay.md))
 - A builder that signs many rival blocks with huge outlines can take 66 MB of a node's memory for each link that shows one. ([Details](rival-outlines-exhaust-memory.md))
 - One account's many bumps can keep another from being told of a rival. ([Details](account-hides-a-rival-from-another.md))
@@ -451,6 +453,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [stale-group-log-undoes-abandonments](stale-group-log-undoes-abandonments.md) | 2 | lost data | fixed |
 | [two-bad-disks-vouch-for-each-other](two-bad-disks-vouch-for-each-other.md) | 2 | lost data | fixed |
 | [accounts-bumps-fill-the-nodes-quota](accounts-bumps-fill-the-nodes-quota.md) | 2 | security | **open** |
+| [branch-without-its-first-block-keeps-a-node-unready](branch-without-its-first-block-keeps-a-node-unready.md) | 2 | security, broken promise | **open** |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
 | [calls-without-a-turn-hold-up-a-rescue](calls-without-a-turn-hold-up-a-rescue.md) | 2 | security, broken promise | fixed |
 | [crowds-in-turn-pass-a-cap-on-memory](crowds-in-turn-pass-a-cap-on-memory.md) | 2 | security, crash or hang | fixed |
@@ -458,6 +461,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [empty-requests-slow-a-snapshot](empty-requests-slow-a-snapshot.md) | 2 | security | fixed |
 | [gateway-health-shows-a-password](gateway-health-shows-a-password.md) | 2 | security | fixed |
 | [genesis-coin-stops-ldk](genesis-coin-stops-ldk.md) | 2 | security | fixed |
+| [invalid-blocks-renew-a-withholders-stall](invalid-blocks-renew-a-withholders-stall.md) | 2 | security, broken promise | **open** |
 | [long-history-stops-ldk](long-history-stops-ldk.md) | 2 | security | fixed |
 | [long-polls-use-up-the-open-files](long-polls-use-up-the-open-files.md) | 2 | security, broken promise | fixed |
 | [old-offer-keeps-a-relay-on-an-undone-branch](old-offer-keeps-a-relay-on-an-undone-branch.md) | 2 | security, crash or hang | fixed |

@@ -18,12 +18,15 @@ def coinbase(height, sat, witness_root):
     return _hash(b"\x02\0\0\0" + body + bytes(4)), b"\x02\0\0\0\x00\x01" + body + b"\x01" + _sized(bytes(32)) + bytes(4)
 
 
-def signed_header(builder, parent, merkle_root, unix_s):
+def key_of(builder):
     """`builder` is a node of the network, which need not run."""
-    key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex((builder.dir / "node.key").read_text()))
+    return Ed25519PrivateKey.from_private_bytes(bytes.fromhex((builder.dir / "node.key").read_text()))
+
+
+def signed_header(builder, parent, merkle_root, unix_s):
     headers = (struct.pack("<I", 0x2000_0000) + parent + merkle_root + struct.pack("<III", unix_s, 0x207F_FFFF, n) for n in range(1_000))
     header = next(it for it in headers if hash_of(it)[31] < 0x7F)
-    return header + struct.pack("<H", builder.net.builders.index(builder)) + key.sign(b"ferrocoin block" + hash_of(header))
+    return header + struct.pack("<H", builder.net.builders.index(builder)) + key_of(builder).sign(b"ferrocoin block" + hash_of(header))
 
 
 def tree(leaves, index):

@@ -1,13 +1,15 @@
 """A builder signs blocks that no honest one would."""
 import os
+import queue
+import socket
 import struct
 import time
 
 from clients import outcome
 from ferro import P2WPKH, Tx, _hash, coin
-from harness import OUTLINE, OUTLINE_Q, Net, Peer, happens, need, wait
-from outlines import Block, coinbase, empty_branch, show, signed_header, tree
-from peer import RawTx
+from harness import HEADERS, HEADERS_Q, OUTLINE, OUTLINE_Q, TXS_Q, UNAVAILABLE, Net, Peer, happens, hash_of, later, need, spawn, wait
+from outlines import Block, coinbase, empty_branch, key_of, show, signed_header, tree
+from peer import RawTx, listed
 from verdicts import reporting_case
 
 FALSE_ROOT = b"\x01" * 32
@@ -109,3 +111,55 @@ def outlines_of_rival_blocks_take_bounded_memory(is_huge):
         if one.peak_mb() < before + 500:
             return None
         return f"{sum(map(len, outlines)) // 10**6} MB of outlines took the builder from {before} MB to {one.peak_mb()} MB"
+
+
+@reporting_case
+def withheld_block_stalls_the_builders_only_for_a_time(sends_invalid_blocks):
+    """docs/security.md: by withholding a block, a builder "can stall the other builders for 6 s, or for 30 s if it sends the
+    block slowly". It shows a new header every 3 s in both runs."""
+    with Net(3, 1, interval=2) as (one, other, liar, relay):
+        start(one, other, relay)
+        wait(relay.height, "a block", 40)
+        heights = []
+        for _ in range(20):
+            heights.append(height := one.height())
+            tip = one.getblockhash(height)
+            for builder in one, other:
+                show(builder, empty_branch(liar, tip, height, 1), withholds=True)
+                if sends_invalid_blocks:
+                    later(1, show(builder, empty_branch(liar, tip, height, 1, sat=10**12)).close)
+            time.sleep(3)
+            if one.height() > heights[0] + 3:
+                return None
+        return f"in 60 s with a turn every 2 s, the height went from {heights[0]} to {one.height()}. /health: {one.health()}"
+
+
+@reporting_case
+def builder_that_withholds_a_branchs_first_block_makes_no_node_unready(sends_the_rest):
+    """The same promise. On a link of its own, the builder shows 100 blocks. It never sends the first, but may send another each second."""
+    with Net(3, 1, interval=2) as (one, other, liar, relay):
+        start(one, other, relay)
+        wait(relay.height, "a block", 40)
+        height = relay.height()
+        branch, requests = empty_branch(liar, relay.getblockhash(height), height, 100), queue.Queue()
+        outlines = {hash_of(it.header): it.outline for it in branch[1:] if sends_the_rest}
+
+        def answer():
+            while request := requests.get():
+                kind, fields = request
+                if kind == HEADERS_Q:
+                    link.answer(HEADERS, listed([it.header for it in branch]))
+                elif kind == OUTLINE_Q and fields in outlines:
+                    time.sleep(1)
+                    link.answer(OUTLINE, struct.pack("<I", len(outlines[fields])) + outlines[fields])
+                elif kind <= TXS_Q:
+                    link.answer(UNAVAILABLE)
+
+        connection = socket.create_connection(("127.0.0.1", relay.port))
+        link = Peer(relay.net, connection, key_of(liar), True, branch[-1].header, lambda _, *request: requests.put(request))
+        spawn(answer)
+        time.sleep(5)
+        package = [Tx([coin(1)], 1_000).hex]
+        if happens(lambda: isinstance(outcome(relay.submitpackage, package), dict), 45, 0.5):
+            return None
+        return f"for 45 s, while the chain grew from {height} to {one.height()}, a package got {outcome(relay.submitpackage, package)}"
