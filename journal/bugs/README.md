@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-760 of 915 are fixed, and 10 are physical limits.
+760 of 916 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -78,6 +78,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
 - After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
 - Among very many records, a slot can refuse its next state for an unrelated payment. ([Details](unrelated-record-freezes-a-slot.md))
+- If a sector of `chain/` that holds a ladder's coin cannot be read, the whole node can stand still for half a minute. Run a group, whose other members go on. ([Details](bad-sector-stalls-the-main-loop.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - If every member of a group is incomplete, and all restart before the restore has ended, the group can stay without a leader for good. Back up a member, empty all the data directories, and restore both files. ([Details](incomplete-group-hangs-after-a-restart.md))
@@ -633,6 +634,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [wiped-node-answers-an-old-cursor](wiped-node-answers-an-old-cursor.md) | 2 | wrong answer | fixed |
 | [woken-relay-reads-after-two-seconds](woken-relay-reads-after-two-seconds.md) | 2 | wrong answer | fixed |
 | [bad-sector-in-the-group-log-stops-a-member](bad-sector-in-the-group-log-stops-a-member.md) | 2 | crash or hang | fixed |
+| [bad-sector-stalls-the-main-loop](bad-sector-stalls-the-main-loop.md) | 2 | crash or hang, broken promise | **open** |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
 | [couriers-backlogs-end-reading-ahead](couriers-backlogs-end-reading-ahead.md) | 2 | crash or hang | fixed |
