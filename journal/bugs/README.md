@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-760 of 916 are fixed, and 10 are physical limits.
+760 of 917 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -105,6 +105,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
+- With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
 - A ladder whose fee coin was lately refused for its fee goes on climbing after its commitment has confirmed. ([Details](remembered-parent-changes-a-ladders-goal.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
 - Arming again without `funding` takes a record out of its channel, so `abandonarmed` misses it. Always pass `funding`. ([Details](repeat-takes-a-record-out-of-its-channel.md))
@@ -754,6 +755,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [receipts-lag-through-carriers](receipts-lag-through-carriers.md) | 2 | broken promise | fixed |
 | [refusal-of-an-old-rung-raises-the-new-one](refusal-of-an-old-rung-raises-the-new-one.md) | 2 | broken promise | fixed |
 | [relay-refuses-rescues-once-its-link-is-back](relay-refuses-rescues-once-its-link-is-back.md) | 2 | broken promise | **open** |
+| [reloaded-balancer-keeps-wallets-on-a-failed-server](reloaded-balancer-keeps-wallets-on-a-failed-server.md) | 2 | broken promise | **open** |
 | [remembered-parent-changes-a-ladders-goal](remembered-parent-changes-a-ladders-goal.md) | 2 | broken promise | **open** |
 | [renewal-that-leaves-its-authority-is-taken](renewal-that-leaves-its-authority-is-taken.md) | 2 | broken promise | fixed |
 | [renewal-with-an-address-as-a-name-is-taken](renewal-with-an-address-as-a-name-is-taken.md) | 2 | broken promise | **open** |
