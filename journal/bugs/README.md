@@ -14,7 +14,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 - A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves. ([Details](abandonarmed-and-a-kill-lose-a-fired-justice.md))
 - A lone node's backup that begins just as a call is written can claim that call without having it. Once it is restored, a later backup with no further call is skipped, so restore the newest first. ([Details](backup-claims-a-write-that-it-lacks.md))
-- If a backup fails on a damaged record, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`. ([Details](failed-backup-passes-for-whole.md))
+- If a backup fails on some of its records, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`. ([Details](failed-backup-passes-for-whole.md))
 - If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves. ([Details](new-leader-disarms-a-fired-justice.md))
 - An old copy of the whole data directory passes for complete, and fires its old states. ([Details](old-data-directory-passes-for-complete.md))
 - A child that is sent again after its remembered parent was forgotten counts as a new call, and can end later records. ([Details](repeat-without-its-remembered-parent-is-a-new-call.md))

@@ -15,7 +15,7 @@ A lone node's backup can fail with "a watched or armed record is missing" while 
 
 Four wallets armed one state after another in their slots, at a lone node with a sound disk. 48 of 659 backups failed, and 63 of 769 in a second run. So did 4 of 157 beside `abandonarmed`, and 5 of 177 beside `unwatchoutpoints`. None failed beside armings that end nothing, or in a group. The manual says that any running node can be backed up, and that a backup has the records of the moment when it began.
 
-Each failure leaves a `FILE.new` that [passes for whole](failed-backup-passes-for-whole.md), with no damage at all. By reading, it has neither the old state of such a slot nor the new one, and one missing watch costs it up to 1,023 others.
+Each failure leaves a `FILE.new` that [passes for whole](failed-backup-passes-for-whole.md), with no damage at all. One missing watch cost it 500 others. By reading, it has neither the old state of such a slot nor the new one.
 
 ## Cause
 

@@ -15,7 +15,7 @@ If every member of a group is incomplete, and all restart before the restore has
 
 All three members lose `saved/` and `group/`, and form a group anew. It is incomplete, and acknowledges 3,000 packages, as it may. All three are then stopped cleanly and started. No member ever serves as leader: submissions get -20, and the restore gets -28. `resumegroup` is refused, and `markcomplete` on each changes nothing, even with another restart. The records are still on each disk, and a member can be backed up.
 
-A kill or a power cut of all three, after the first 5 MB of the restore itself, does the same. It does not happen after five small packages, if the members restart in turn, or once the restore has ended. It breaks the promises that a restart costs only time, and that a group goes on while a majority is up.
+A kill or a power cut of all three, after the first 5 MB of the restore itself, does the same. So does a group that was formed from three damaged lone nodes, but not from one or two. It does not happen after five small packages, if the members restart in turn, or once the restore has ended. It breaks the promises that a restart costs only time, and that a group goes on while a majority is up.
 
 ## Cause
 

@@ -36,6 +36,35 @@ def backup_succeeds_while_wallets_arm_their_next_states(is_trigger: bool) -> str
         return f"{len(errors)} of {len(results)} backups failed on a sound disk: {errors[0]}" if errors else None
 
 
+@reporting_case
+def restore_of_a_backup_that_failed_on_a_sound_disk_loses_no_watch(is_trigger: bool) -> str | None:
+    """A backup fails beside `unwatchoutpoints`, the disk is lost, and both files are restored. The trigger is to begin with the newer."""
+    with Net(relays=1) as (builder, relay):
+        pair(builder, relay)
+        whole, draft, is_over = relay.dir / "packages.jsonl", relay.dir / "packages.jsonl.new", threading.Event()
+        relay.watchoutpoints([point(k) for k in range(500)])
+        done(packages(relay, "backup", whole))
+
+        def wallet(k: int) -> None:
+            while not is_over.is_set():
+                relay.watchoutpoints([point(k)])
+                relay.unwatchoutpoints([point(k)])
+        wallets = [spawn(wallet, k) for k in range(1_000, 1_004)]
+        has_failed = happens(lambda: packages(relay, "backup", whole).returncode, 30, step=0)
+        is_over.set()
+        [it.join() for it in wallets]
+        if not has_failed:
+            return None
+        relay.wipe()
+        relay.again().reaches(1)
+        said = [packages(relay, "restore", file).stdout.strip() for file in ([draft, whole] if is_trigger else [whole, draft])]
+        if (count := relay.watchoutpoints([])["watched"]) >= 500:
+            return None
+        builder.block(channel(7)[0])
+        spends = relay.reaches(2).listspends()["spends"]
+        return f"the restores say {said}. {count} of 500 watches are left, /health is {relay.health()[0]}, and after a spend `listspends` has {spends}"
+
+
 def runs_of(file: Path) -> Any:
     return json.loads(file.read_text().partition("\n")[0])["store"]["runs"]
 
