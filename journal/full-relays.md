@@ -13,7 +13,7 @@ The builders hold what the relay has acknowledged, in that order, unless most of
 - **A record that most builders refuse** is left out of that pool, and ranks last for readers. One that half of the answering builders refuse ranks just before it.
 - **One that they refuse for a rival** is hidden, although the relay lacks that rival.
 - **Only builders that are still heard count**, and only [answers that have not expired](bugs/dead-builders-last-answer-still-counts.md).
-- **A stranger's record that they have yet to answer for** counts only against a package that spends all its coins. Otherwise each of a stream of doomed pins would count for a round trip. It does [replace other records](bugs/unanswered-withdrawal-leaves-a-pin-standing.md), and another stranger's call [waits for the answer](bugs/full-relay-forgets-an-unanswered-payment.md).
+- **A stranger's or another account's record that they have yet to answer for** counts only against a package that spends all its coins. Otherwise each of a stream of doomed pins would count for a round trip. It does [replace other records](bugs/unanswered-withdrawal-leaves-a-pin-standing.md), and another stranger's call [waits for the answer](bugs/full-relay-forgets-an-unanswered-payment.md).
 
 A second pool that is kept all the time was not built. It would hold every waiting record in memory, and 900,000 must stay on disk.
 

@@ -1,15 +1,11 @@
 # accounts-doomed-pins-raise-anothers-ladder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_accounts_doomed_pins_raise_no_other_accounts_ladder`
-- **Tests:** none
-
-## Known issue
-
-At a full relay, pins that the builders refuse can start another account's ladder on its top rung.
+- **Tests:** `another_accounts_unanswered_pin_raises_no_rung`, `an_accounts_unanswered_pin_keeps_no_strangers_claim_out`, `its_own_record_and_one_that_the_builders_hold_must_be_outbid`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ At a full relay, 80 ms from its builder, Mallory submits one pin after another t
 
 ## Cause
 
-`saved/src/outside/roomy.rs` doubts an unanswered record only if it is a stranger's. Every named account counts as the wallet. Proven by the control. Doubt each record whose owner is not the caller. f7429a71 has no accounts.
+`saved/src/outside/roomy.rs` doubted an unanswered record only if it was a stranger's. Every named account counted as the node's own wallet.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A question to the pool with room now names its caller. `Submitter::is_believed_by` takes a record on trust only for its own owner, and account 0's for the strangers too. A doubted record that has fired counts only once its signatures are verified. A stranger's call waits for the builders' answer about any doubted record.
+
+## Cost
+
+For one round trip to the builders, a full relay may acknowledge a package that loses to another account's dearer one. It then waits, as behind a stranger's.

@@ -52,8 +52,20 @@ impl Submitter {
         (self > Self::WALLET).then(|| self.0 - 1)
     }
 
+    /// Whether it is one party, who gets events and can end its own records. That says nothing of its intentions.
     pub(crate) fn is_named(self) -> bool {
         self != Self::STRANGER
+    }
+
+    /// Whether it is taken not to attack the node. A named account may be anybody's counterparty.
+    pub(crate) fn is_trusted(self) -> bool {
+        self == Self::WALLET
+    }
+
+    /// Whether `caller` must outbid its records before the builders have said that they hold them. Anybody else could
+    /// pin for nothing, with one package after another that no builder will take.
+    pub(crate) fn is_believed_by(self, caller: Self) -> bool {
+        self.is_named() && self.reaches(caller)
     }
 
     /// Whether it can see and abandon the records of `other`. The strangers can do neither, so the node's wallets do.

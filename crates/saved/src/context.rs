@@ -15,7 +15,7 @@ use super::disk::sightings::Sightings;
 use super::ladder::base::Heights;
 use super::ladder::goal::Goal;
 use super::log::Log;
-use super::record::Record;
+use super::record::{Record, Submitter};
 use super::stamps::Timestamp;
 
 /// The parts of the node that saved packages work on.
@@ -55,6 +55,8 @@ pub(super) struct ClientPackage {
     /// Its ancestors that are saved here, and that the floor keeps out of the pool.
     pub(super) ancestors: Vec<Tx>,
     pub(super) max_feerate: Option<FeeCap>,
+    /// Whose saved records it must outbid [without the builders' word](Submitter::is_believed_by).
+    pub(super) caller: Submitter,
     /// See [`Options::withheld_sat`].
     pub(super) withheld_sat: u64,
     /// Whether these very witnesses have been checked.
@@ -76,6 +78,7 @@ impl ClientPackage {
             txs,
             ancestors,
             max_feerate,
+            caller: Submitter::STRANGER,
             withheld_sat: 0,
             is_verified,
             is_lone,
@@ -83,6 +86,10 @@ impl ClientPackage {
             is_behind,
             is_behind_all,
         }
+    }
+
+    pub(super) fn sent_by(self, caller: Submitter) -> Self {
+        Self { caller, ..self }
     }
 
     /// Whether the client is to be told that the call failed, although the pool has no objection.

@@ -231,7 +231,8 @@ impl Calls {
             return self.checks.push(check, Checking::Test(id, test));
         }
         let verdict = ancestors_kept_out(&txs, reconciler, cx).and_then(|ancestors| {
-            unpooled::test(&ClientPackage::new(txs, ancestors, test.max_feerate), reconciler, cx)
+            let package = ClientPackage::new(txs, ancestors, test.max_feerate);
+            unpooled::test(&package.sent_by(test.submitter), reconciler, cx)
         });
         let verdict = verdict.map_err(storage_refusal).flatten();
         self.reply(id, Reply::Judged(verdict.map(|passed| passed.verdict.accepted)), cx);

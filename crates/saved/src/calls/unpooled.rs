@@ -117,9 +117,9 @@ fn asks_the_same(own: &Refusal, other: &Refusal) -> bool {
 }
 
 fn with_trial<T>(
-    ClientPackage { txs, ancestors, .. }: &ClientPackage,
+    ClientPackage { txs, ancestors, caller, .. }: &ClientPackage,
     Reconciler { records, ladders, .. }: &Reconciler,
     ask: impl FnOnce(Trial<'_>) -> T,
 ) -> T {
-    ask(Trial { txs, ancestors, records, rung_of: &|slot| ladders.shown(slot) })
+    ask(Trial { txs, ancestors, caller: *caller, records, rung_of: &|slot| ladders.shown(slot) })
 }

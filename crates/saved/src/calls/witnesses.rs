@@ -18,10 +18,10 @@ pub(super) fn good_witness(
     is_verified: &mut bool,
     cx: &Context<'_>,
 ) -> Tx {
-    // A stranger could have the main loop verify forgeries for nothing.
+    // Anybody else could have the main loop verify forgeries for nothing.
     let beats = |twin: &Tx| {
         tx.weight() < twin.weight()
-            && submitter.is_named()
+            && submitter.is_trusted()
             && cx.pool.has_valid_witness(tx, &[], cx.chain)
     };
     let twin = if is_confirmed {

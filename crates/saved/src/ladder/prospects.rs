@@ -265,6 +265,9 @@ impl Contender<'_> {
             })
         })?;
         let rung_of = &|slot| records.cache.get(slot).map_or(0, |shown| shown.rung);
-        Trial { txs, ancestors: &[], records, rung_of }.verdict(cx).ok()??.err()
+        Trial { txs, ancestors: &[], caller: self.record.submitter, records, rung_of }
+            .verdict(cx)
+            .ok()??
+            .err()
     }
 }

@@ -18,7 +18,7 @@ use crate::StorageError;
 use crate::catalog::{Catalog, Entry, RecordSlot, State};
 use crate::chain_status::RungOutlook;
 use crate::context::Context;
-use crate::record::RecordKind;
+use crate::record::{RecordKind, Submitter};
 use crate::records::Records;
 use crate::siblings::paying_siblings;
 
@@ -30,6 +30,7 @@ pub(crate) struct Trial<'a> {
     pub txs: &'a [Tx],
     /// Those that the node's pool lacks, with the siblings that pay for them.
     pub ancestors: &'a [Tx],
+    pub caller: Submitter,
     pub records: &'a Records,
     pub rung_of: &'a dyn Fn(RecordSlot) -> usize,
 }
@@ -160,7 +161,9 @@ impl Trial<'_> {
         let (records, mut families) = (self.records, Vec::new());
         let is_doubted = match records.cache.majority(slot) {
             Majority::Refuses | Majority::HoldsRival => return Ok(families),
-            Majority::Unknown | Majority::Disputes => !records.catalog[slot].submitter.is_named(),
+            Majority::Unknown | Majority::Disputes => {
+                !records.catalog[slot].submitter.is_believed_by(self.caller)
+            }
             Majority::Holds => false,
         };
         let record = records.get(slot)?;
@@ -169,8 +172,11 @@ impl Trial<'_> {
         let price =
             if record.kind() == RecordKind::Ladder { cx.rung_price() } else { cx.saving_price };
         for family in connected_parts(&outlook.unconfirmed) {
-            // A stranger could otherwise pin for nothing, with one package after another that no builder will take.
-            if !outlook.is_open() || is_doubted && self.may_be_pinned_by(&family) {
+            // An armed record fires unverified, and the dry run would give a forgery the benefit of the doubt.
+            let is_unproven =
+                || !record.is_verified && cx.pool.signature_check(&family, cx.chain).is_some();
+            if !outlook.is_open() || is_doubted && (self.may_be_pinned_by(&family) || is_unproven())
+            {
                 continue;
             }
             let mut verdict = cx.dry_run((&family, &[]), record.is_verified, price, false);
@@ -195,13 +201,14 @@ impl Trial<'_> {
     }
 }
 
-/// The latest of strangers' records in the way of `txs` that the builders have yet to answer for, and when it left.
+/// The latest of the doubted records in the way of a stranger's `txs` that the builders have yet to answer for, and when it left.
 pub(crate) fn unanswered_rival(
     txs: &[Tx],
     Records { catalog, cache, .. }: &Records,
     cx: &Context<'_>,
 ) -> Option<(RecordSlot, Moment)> {
-    let is_doubted = |entry: &Entry| !entry.submitter.is_named() && may_be_held(entry);
+    let is_doubted =
+        |entry: &Entry| !entry.submitter.is_believed_by(Submitter::STRANGER) && may_be_held(entry);
     let new = txs.iter().filter(|tx| !cx.pool.contains(&tx.txid()));
     let found =
         new.flat_map(|tx| rivals(tx, catalog, cx)).filter(|slot| is_doubted(&catalog[*slot]));

@@ -2,6 +2,7 @@
 //!
 //! These are stories. The naive model that judges random histories is in `tests/it`.
 
+mod accounts;
 mod aftermath;
 mod ancestors;
 mod arming;

@@ -6,7 +6,7 @@ use super::*;
 use crate::{BatchId, Effect, LadderSubmission};
 
 /// A pool that has room only for what pays more than 1,000 sat/vB.
-fn full_relay() -> Rig {
+pub(super) fn full_relay() -> Rig {
     let mut rig = Rig::new(Limits { max_vbytes: 1_000, ..Limits::default() });
     assert!(rig.relay(&[&spend(&[coin(9)], 900_000).pad(850).build()]));
     rig.going_price = Some(FeeRate::new(10, 1));
