@@ -37,6 +37,6 @@ Making another account's ladder a fellow was not enough. A first call outbids an
 ## What is left
 
 - The operator cannot end a named account's record, but by that account's password.
-- The request queues, the log of events, the remembered parents and the cap on tombstones are shared. A flood delays another account's calls, though not its armed records.
+- CPU and the log of events are shared. [All that is stored has an owner](charges.md).
 - `fees_sat` covers only the records that are still kept.
 - The ledger's audit and the model know no named accounts.

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-760 of 917 are fixed, and 10 are physical limits.
+770 of 917 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -24,14 +24,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
 - A record that is armed while reads of `chain/` fail can take a confirmed parent for missing, and then never fires. Arm again what you armed during such a fault. ([Details](unreadable-coins-put-an-arming-to-sleep.md))
-- An account can fill memory and disk with tombstones, and push out those of others. ([Details](account-fills-the-node-with-tombstones.md))
-- At a full relay, pins that the builders refuse can start another account's ladder on its top rung. ([Details](accounts-doomed-pins-raise-anothers-ladder.md))
-- One account's abandoned ladders can stop everybody's `sendrawtransaction`. ([Details](accounts-ended-records-stop-all-payments.md))
-- An account can fill the node's quota for armed records, by repeats with large witnesses. ([Details](armed-repeats-pass-an-accounts-quota.md))
 - At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
 - One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
-- An account can fill the node's quota for open records, by submitting its fired ladders again. ([Details](resent-firings-pass-an-accounts-quota.md))
-- An account can fill the disk with ladders whose first rung has confirmed. ([Details](settled-records-let-an-account-fill-the-disk.md))
 - Two accounts' ladders for one commitment outbid each other if their lists of parents differ. ([Details](accounts-bid-for-one-commitment.md))
 - A member that is cut off from its group pays the top rung of a ladder that was abandoned meanwhile. ([Details](cut-off-member-pays-an-abandoned-ladder.md))
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
@@ -46,7 +40,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
 - A group that returns to take its stand-in's merge can fire a state that was revoked meanwhile. ([Details](returning-group-publishes-a-state-revoked-at-its-stand-in.md))
 - Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
-- One account's large bumps can fill the node's quota for open records. ([Details](accounts-bumps-fill-the-nodes-quota.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
 - A builder can have an honest relay shut out by its peers for ten minutes, with one invalid block. A peer that has the relay in `peers.addnode` takes it back. ([Details](oversized-transaction-shuts-out-a-relay.md))
@@ -111,7 +104,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Arming again without `funding` takes a record out of its channel, so `abandonarmed` misses it. Always pass `funding`. ([Details](repeat-takes-a-record-out-of-its-channel.md))
 - A restore can offer a state that had fired, beside a higher one of its slot. ([Details](restore-brings-back-a-fired-lower-state.md))
 - A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses. ([Details](saturated-builder-does-not-recover.md))
-- On a full disk, armings in new slots use up the reserve for bumps and abandonments. ([Details](slots-use-up-the-reserve-for-bumps.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
 - With 900,000 armed channels, a timed close can be 20 s late after a restart or a reorganization. ([Details](timed-close-waits-for-a-walk-over-all-channels.md))
@@ -120,7 +112,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again. ([Details](lost-bump-leaves-nothing-offered.md))
 - If a leader changes or a write fails during `abandonpackage`, `listarmed` can go on listing that record for a while. Go by its status. ([Details](abandoned-arming-stays-listed.md))
 - One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
-- An account that reaches its own quota sets off the alert for a failing disk. ([Details](accounts-quota-pages-for-the-disk.md))
 - If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
 - In a slow group, two bumps in one batch can leave the label and deadline from before the batch. ([Details](batch-in-a-slow-group-keeps-an-old-label.md))
 - With `--config` or `--dir`, a command ignores `--auth` and acts as the operator. To act for an account, name the server by `--url`. ([Details](command-ignores-its-auth.md))
@@ -137,7 +128,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
 - A member that was down during its group's upgrade can stop until it is upgraded too. ([Details](member-that-missed-the-upgrade-stops.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
-- An account that has bumped thousands of closes can be refused payments for 144 blocks. Use `submitpackage`. ([Details](account-cannot-pay-for-144-blocks-after-its-bumps.md))
 - A package that bumps a ladder without a label loses its deadline. ([Details](bump-drops-an-unlabelled-ladders-deadline.md))
 - An accounts' file that changes several times a second is not applied until it rests. ([Details](busy-accounts-file-is-never-applied.md))
 - After exactly 64 bumps, one with a new fee coin can lose its label and deadline. ([Details](busy-channel-loses-its-label.md))
@@ -264,11 +254,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unrelated-damage-revives-a-disarmed-record](unrelated-damage-revives-a-disarmed-record.md) | 1 | lost data | fixed |
 | [unstamped-backup-outranks-a-later-one](unstamped-backup-outranks-a-later-one.md) | 1 | lost data, broken promise | fixed |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
-| [account-fills-the-node-with-tombstones](account-fills-the-node-with-tombstones.md) | 1 | security | **open** |
+| [account-fills-the-node-with-tombstones](account-fills-the-node-with-tombstones.md) | 1 | security | fixed |
 | [account-publishes-anothers-refused-transaction](account-publishes-anothers-refused-transaction.md) | 1 | security | fixed |
-| [accounts-doomed-pins-raise-anothers-ladder](accounts-doomed-pins-raise-anothers-ladder.md) | 1 | security | **open** |
-| [accounts-ended-records-stop-all-payments](accounts-ended-records-stop-all-payments.md) | 1 | security | **open** |
-| [armed-repeats-pass-an-accounts-quota](armed-repeats-pass-an-accounts-quota.md) | 1 | security | **open** |
+| [accounts-doomed-pins-raise-anothers-ladder](accounts-doomed-pins-raise-anothers-ladder.md) | 1 | security | fixed |
+| [accounts-ended-records-stop-all-payments](accounts-ended-records-stop-all-payments.md) | 1 | security | fixed |
+| [armed-repeats-pass-an-accounts-quota](armed-repeats-pass-an-accounts-quota.md) | 1 | security | fixed |
 | [batches-of-help-hold-up-a-rescue](batches-of-help-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
 | [batches-of-middling-answers-exhaust-memory](batches-of-middling-answers-exhaust-memory.md) | 1 | security, crash or hang | fixed |
 | [batches-of-reads-hold-up-a-rescue](batches-of-reads-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
@@ -298,10 +288,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeat-resets-a-lone-builders-limit](repeat-resets-a-lone-builders-limit.md) | 1 | security | fixed |
 | [replaced-waiting-payment-stays-in-view](replaced-waiting-payment-stays-in-view.md) | 1 | wrong answer, security | fixed |
 | [replaced-waiting-record-still-pins](replaced-waiting-record-still-pins.md) | 1 | security, broken promise | fixed |
-| [resent-firings-pass-an-accounts-quota](resent-firings-pass-an-accounts-quota.md) | 1 | security | **open** |
+| [resent-firings-pass-an-accounts-quota](resent-firings-pass-an-accounts-quota.md) | 1 | security | fixed |
 | [rungs-readable-by-all](rungs-readable-by-all.md) | 1 | security | fixed |
 | [second-rival-is-never-told](second-rival-is-never-told.md) | 1 | security, broken promise | fixed |
-| [settled-records-let-an-account-fill-the-disk](settled-records-let-an-account-fill-the-disk.md) | 1 | security | **open** |
+| [settled-records-let-an-account-fill-the-disk](settled-records-let-an-account-fill-the-disk.md) | 1 | security | fixed |
 | [short-batches-swell-a-hundredfold](short-batches-swell-a-hundredfold.md) | 1 | security, crash or hang | fixed |
 | [small-number-parcel-is-a-free-pin](small-number-parcel-is-a-free-pin.md) | 1 | security | fixed |
 | [spends-of-a-waiting-record-hang-the-node](spends-of-a-waiting-record-hang-the-node.md) | 1 | security, crash or hang | fixed |
@@ -454,7 +444,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [small-files-are-not-durable](small-files-are-not-durable.md) | 2 | lost data, crash or hang | fixed |
 | [stale-group-log-undoes-abandonments](stale-group-log-undoes-abandonments.md) | 2 | lost data | fixed |
 | [two-bad-disks-vouch-for-each-other](two-bad-disks-vouch-for-each-other.md) | 2 | lost data | fixed |
-| [accounts-bumps-fill-the-nodes-quota](accounts-bumps-fill-the-nodes-quota.md) | 2 | security | **open** |
+| [accounts-bumps-fill-the-nodes-quota](accounts-bumps-fill-the-nodes-quota.md) | 2 | security | fixed |
 | [branch-without-its-first-block-keeps-a-node-unready](branch-without-its-first-block-keeps-a-node-unready.md) | 2 | security, broken promise | **open** |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
 | [calls-without-a-turn-hold-up-a-rescue](calls-without-a-turn-hold-up-a-rescue.md) | 2 | security, broken promise | fixed |
@@ -778,7 +768,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [search-floods-a-large-network](search-floods-a-large-network.md) | 2 | broken promise | fixed |
 | [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | fixed |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
-| [slots-use-up-the-reserve-for-bumps](slots-use-up-the-reserve-for-bumps.md) | 2 | broken promise | **open** |
+| [slots-use-up-the-reserve-for-bumps](slots-use-up-the-reserve-for-bumps.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
 | [small-number-record-is-never-offered](small-number-record-is-never-offered.md) | 2 | broken promise | fixed |
 | [small-number-spend-is-hidden-from-relays](small-number-spend-is-hidden-from-relays.md) | 2 | broken promise | fixed |
@@ -825,7 +815,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
 | [abandonment-of-an-armed-record-misjudges-its-batch](abandonment-of-an-armed-record-misjudges-its-batch.md) | 3 | wrong answer | fixed |
 | [account-keeps-the-operators-status-failing](account-keeps-the-operators-status-failing.md) | 3 | wrong answer | **open** |
-| [accounts-quota-pages-for-the-disk](accounts-quota-pages-for-the-disk.md) | 3 | wrong answer | **open** |
+| [accounts-quota-pages-for-the-disk](accounts-quota-pages-for-the-disk.md) | 3 | wrong answer | fixed |
 | [authority-of-the-same-name-fails-a-sound-node](authority-of-the-same-name-fails-a-sound-node.md) | 3 | wrong answer | **open** |
 | [backup-at-a-bump-offers-the-beaten-parent](backup-at-a-bump-offers-the-beaten-parent.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
@@ -928,7 +918,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [a-crowd-closes-a-wallets-connection](a-crowd-closes-a-wallets-connection.md) | 3 | broken promise | fixed |
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
 | [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | fixed |
-| [account-cannot-pay-for-144-blocks-after-its-bumps](account-cannot-pay-for-144-blocks-after-its-bumps.md) | 3 | broken promise | **open** |
+| [account-cannot-pay-for-144-blocks-after-its-bumps](account-cannot-pay-for-144-blocks-after-its-bumps.md) | 3 | broken promise | fixed |
 | [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [arming-passes-a-void-one-in-its-batch](arming-passes-a-void-one-in-its-batch.md) | 3 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # account-cannot-pay-for-144-blocks-after-its-bumps
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_account_can_pay_again_a_minute_after_its_bumps`
-- **Tests:** none
-
-## Known issue
-
-An account that has bumped thousands of closes can be refused payments for 144 blocks. Use `submitpackage`.
+- **Tests:** `an_accounts_ended_records_stop_no_others_payment_and_its_own_for_a_minute`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An account with the default quota sends a herd of 15,000 closes, and bumps each 
 
 ## Cause
 
-By reading: saved/src/calls/quota.rs counts an account's ended records against its own quota, but saved/src/trimmer.rs looks only at the node's total, 16 GiB by default. Trim for each account, from the three quarters at which payments are refused, and show `ended_bytes` in `listaccounts`. f7429a71 has no accounts.
+An account's ended records counted against its own quota, but the trimmer looked only at the node's total.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+By [the rule for charges](../charges.md), each account is trimmed to below the share at which its payments are refused. `listaccounts` shows `ended_bytes`.
+
+## Cost
+
+As for [its sibling](accounts-ended-records-stop-all-payments.md).

@@ -1,15 +1,11 @@
 # account-fills-the-node-with-tombstones
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_accounts_removals_stay_within_a_bound`, `an_account_cannot_erase_anothers_tombstones`, `an_account_cannot_make_anothers_slot_forget_its_sequence`
-- **Tests:** none
-
-## Known issue
-
-An account can fill memory and disk with tombstones, and push out those of others.
+- **Tests:** `tombstones_push_out_only_their_owners_oldest_of_their_kind_and_no_mark`, `an_accounts_long_calls_hold_anothers_up_for_one_entry`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An account with the default quotas calls `unwatchoutpoints` for outputs that nob
 
 ## Cause
 
-A tombstone is written even if no row is found, and no quota counts it (saved/src/watch/draft.rs). Trimming takes 65,536 at a time, and each round waits at the back of the callers' line (saved/src/watch/waking.rs, saved/src/watch/mod.rs). It takes the oldest of any owner, slots' marks included. That is by reading. The control, with the same calls one at a time, stays at the cap. Give each account its own cap, trim in the entry that adds, and keep slots' marks outside the cap. f7429a71 has no accounts.
+A tombstone is written even if no row is found, and no quota counted it. Trimming took 65,536 at a time, and each round waited at the back of the callers' line. It took the oldest of any owner, slots' marks included. That line served one call to its end before the next.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+By [the rule for charges](../charges.md), each owner has a cap for the tombstones of watches and one for those of armings. The entry that adds some removes the oldest. A slot's mark is never removed, and is charged instead. Owners take turns in the line, an entry at a time.
+
+## Cost
+
+By default an account keeps 20,000 tombstones of watches and 262,144 of armings, where all shared 1,048,576.

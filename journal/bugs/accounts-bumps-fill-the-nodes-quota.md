@@ -1,15 +1,11 @@
 # accounts-bumps-fill-the-nodes-quota
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_accounts_bumps_leave_room_for_anothers_rescue`
-- **Tests:** none
-
-## Known issue
-
-One account's large bumps can fill the node's quota for open records.
+- **Tests:** `a_bump_may_pass_the_quota_but_not_without_end`, `an_account_with_full_quotas_still_bumps_abandons_and_is_defended`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ Mallory, with a quota of 1 MB, bumps three payments of 110 vbytes by ladders who
 
 ## Cause
 
-`saved/src/calls/quota.rs` lets a bump of any size pass. Proven by the totals. Let it exceed the account's quota only by a bounded share, as a stranger's may. f7429a71 has no accounts.
+`saved/src/calls/quota.rs` let a bump of any size pass.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+By [the rule for charges](../charges.md), a bump may take an account to two quotas, and one that at most doubles what it ends to four. One that adds nothing always passes.
+
+## Cost
+
+An account that is that far over its quota is refused a larger bump. The node's quotas must be four times the accounts' sum.

@@ -1,15 +1,11 @@
 # accounts-ended-records-stop-all-payments
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_accounts_ended_records_leave_room_for_anothers_payment`
-- **Tests:** none
-
-## Known issue
-
-One account's abandoned ladders can stop everybody's `sendrawtransaction`.
+- **Tests:** `an_accounts_ended_records_stop_no_others_payment_and_its_own_for_a_minute`, `the_nodes_own_ended_records_are_trimmed_to_where_payments_fit`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An account that keeps within its quota can stop everybody's `sendrawtransaction`
 
 ## Cause
 
-`saved/src/calls/quota.rs` never holds an account's ended bytes against its packages and ladders. Payments are refused from three quarters of the node's ended quota, but `saved/src/trimmer.rs` trims only above the whole of it. Proven by the message. Trim each account to its own ended quota, and trim the node to the payments' share. f7429a71 has no accounts, and the same gap by reading.
+Nothing held an account's ended bytes against its packages and ladders. Payments were refused from three quarters of the node's ended quota, but the trimmer began only above the whole of it.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+By [the rule for charges](../charges.md), each account is trimmed to its own ended quota, and the node from five eighths of its own, at the cost of the owners above an equal share. Beyond four quotas an account loses even what it has just ended.
+
+## Cost
+
+An account's ended records keep old backups out only as far as 20 MiB of them reach, by default. The catalog takes about 25 bytes more for each ended record.

@@ -1,15 +1,11 @@
 # accounts-quota-pages-for-the-disk
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on warnings and reports
 - **Cases:** `accounts_own_quota_pages_nobody_for_the_disk`
-- **Tests:** none
-
-## Known issue
-
-An account that reaches its own quota sets off the alert for a failing disk.
+- **Tests:** `accounts_own_quota_pages_nobody_for_the_disk`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An account reaches its own `quota_bytes`. The counter behind `FerroCannotSave` r
 
 ## Cause
 
-daemon/src/rpc/metrics.rs sets apart only strangers. Count an account's own quota under its own result. It is another form of strangers-page-the-operator. The cause is read.
+A full quota was `StorageError::Failed`, like a broken disk, and the metrics set apart only strangers.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+An account's own quota refuses by the type `QuotaFull`, which `ferro_submissions_total` counts as `account-quota-full`. Clients still see `storage-failed`.
+
+## Cost
+
+None.

@@ -1,15 +1,11 @@
 # armed-repeats-pass-an-accounts-quota
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_accounts_repeats_leave_room_for_anothers_arming`
-- **Tests:** none
-
-## Known issue
-
-An account can fill the node's quota for armed records, by repeats with large witnesses.
+- **Tests:** `a_repeated_arming_is_charged_for_what_it_adds`, `an_account_with_full_quotas_still_bumps_abandons_and_is_defended`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An account can fill the node's armed quota for nothing and for good, so that nob
 
 ## Cause
 
-`saved/src/watch/draft.rs` lets every repeat pass, and a repeat stores its new witness whatever its size (`saved/src/watch/armed.rs`, `follow`). Proven by the totals. Charge a repeat for what it adds. f7429a71 has no accounts.
+`saved/src/watch/draft.rs` let every repeat pass, and a repeat stores its new witness whatever its size.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+By [the rule for charges](../charges.md), a repeat is charged for the row that it would leave, less the one that is there.
+
+## Cost
+
+An account that holds twice its armed quota is refused a repeat that more than doubles its row.

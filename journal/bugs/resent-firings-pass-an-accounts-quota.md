@@ -1,15 +1,11 @@
 # resent-firings-pass-an-accounts-quota
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_accounts_resent_firings_leave_room_for_anothers_rescue`
-- **Tests:** none
-
-## Known issue
-
-An account can fill the node's quota for open records, by submitting its fired ladders again.
+- **Tests:** `a_firing_that_is_submitted_again_is_charged_as_a_submission`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An account arms a ladder, lets it fire and submits it again. With quotas of 1 MB
 
 ## Cause
 
-Armed bytes turn into open ones unchecked (saved/src/calls/quota.rs). That is by reading.
+A repeat of any wanted record passed the quota. The repeat of a fired one turns armed bytes into open ones, which frees the armed quota for the next.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+By [the rule for charges](../charges.md), a fired record frees nothing of `quota_bytes`. Its repeat or bump is charged in full, within the room that bumps have.
+
+## Cost
+
+An account can bump or resend fired records only up to four times `quota_bytes`: about 140,000 closes by default. They stay offered either way.

@@ -1,15 +1,11 @@
 # settled-records-let-an-account-fill-the-disk
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_account_cannot_fill_the_disk_with_settled_records`
-- **Tests:** none
-
-## Known issue
-
-An account can fill the disk with ladders whose first rung has confirmed.
+- **Tests:** `a_ladder_that_begins_with_anothers_confirmed_payment_is_charged`, `settled_records_are_charged_whether_submitted_or_armed`, `a_past_that_fees_have_paid_for_refuses_no_rescue`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An account with the default quota of 16 MiB, and with no coin at all, can write 
 
 ## Cause
 
-`saved/src/calls/quota.rs` and `saved/src/catalog/usages.rs` count only open and ended records, and `saved/src/calls/draft.rs` verifies no rung once one has confirmed. Proven by the totals. Strangers have a bound for this (`allow_unpaid`), and accounts need one too. f7429a71 has no accounts.
+An account's totals counted only open and ended records, and no rung is verified once one has confirmed. A ladder that is armed on a confirmed payment did the same through the armed quota.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+By [the rule for charges](../charges.md), a settled record counts for all that its confirmed fee does not pay for, at four bytes a sat. Two quotas of that refuse new records.
+
+## Cost
+
+An account whose large ladders all confirm on a cheap rung, or lose, is refused new ones at 32 MiB in 144 blocks by default. Its bumps still pass.

@@ -1,15 +1,11 @@
 # slots-use-up-the-reserve-for-bumps
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `armings_in_slots_leave_the_reserve_to_bumps`
-- **Tests:** none
-
-## Known issue
-
-On a full disk, armings in new slots use up the reserve for bumps and abandonments.
+- **Tests:** `only_a_state_that_replaces_another_may_use_a_full_disks_reserve`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ On a full disk, one account's first armings of 341 new slots succeed, although t
 
 ## Cause
 
-saved/src/watch/changes.rs calls any write with a tombstone an ending, and a slot's mark is one. Count a mark only if its entry also deletes a row, and give such replacements a share of their own, since a channel makes one at every payment. The cause is read.
+Any write with a tombstone counted as an ending, and a slot's mark is one.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+`Entry::is_ending` counts an arming only if it removes a row, and the tombstone of a watch only if that was watched. A slot's next state still shares the reserve with bumps, since a wallet cannot revoke a state without it.
+
+## Cost
+
+On a full disk a slot's first state is refused, like any new arming.

@@ -30,6 +30,8 @@ pub struct Refusal {
     pub culprit: Option<Txid>,
     /// Whether every pool refuses `culprit`, and yet a block may hold it. Nobody is blamed for that.
     pub is_policy: bool,
+    /// Whether it is [`Reason::StorageFailed`] only for the caller's own quota, so that the node is in no trouble.
+    pub is_own_quota: bool,
     /// The inputs of `culprit` that are in neither the package, the pool nor the chain.
     pub missing: Box<[OutPoint]>,
     /// The positions of the members that are [`Reason::Unverified`].
@@ -78,6 +80,7 @@ impl Refusal {
             feerate: None,
             culprit: None,
             is_policy: false,
+            is_own_quota: false,
             missing: Box::default(),
             unverified: TxSet::EMPTY,
             known: None,

@@ -36,6 +36,7 @@ pub struct Account {
 
 /// One entry of `listaccounts`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 #[allow(missing_docs, reason = "`help listaccounts` explains them")]
 pub struct Totals {
     pub id: u32,
@@ -46,6 +47,10 @@ pub struct Totals {
     pub watched: u64,
     pub open_bytes: u64,
     pub armed_bytes: u64,
+    pub unpaid_bytes: u64,
+    pub unpaid_armed_bytes: u64,
+    pub ended_bytes: u64,
+    pub tombstones: u64,
     pub fees_sat: u64,
     pub quota_bytes: Option<u64>,
     pub armed_quota_bytes: Option<u64>,

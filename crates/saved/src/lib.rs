@@ -109,7 +109,7 @@ use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::heartbeats::Round;
 use ferro_wire::{Clock, Moment};
 
-pub use account::{Allowance, Submitter, Usage};
+pub use account::{Allowance, QuotaFull, Submitter, Usage};
 #[cfg(any(test, feature = "audit"))]
 pub use audit::{Audit, Disagreement};
 pub use cache::Effect;
@@ -234,6 +234,7 @@ impl Saved {
         cx: &mut Context<'_>,
     ) {
         let mut owner = sequence.submitter;
+        self.reconciler.records.catalog.usages.note_allowance(owner, sequence.allowance);
         if let Request::Import(import) = &request {
             owner = import.body.record.submitter;
             self.reconciler.records.store.stamps.follow_import(import.body.record.timestamp);

@@ -33,4 +33,7 @@ pub enum StorageError {
     /// It could not be undone either, so the next start may find that it was made.
     #[error("{0}")]
     InDoubt(String),
+    /// It was not tried.
+    #[error(transparent)]
+    Full(crate::QuotaFull),
 }

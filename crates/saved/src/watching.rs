@@ -20,6 +20,8 @@ impl Saved {
     /// Takes a call that watches, arms or ceases to.
     pub fn handle_watch(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
         self.reconciler.records.store.stamps.follow_import(change.highest_stamp());
+        let (owner, allowance) = change.caller;
+        self.reconciler.records.catalog.usages.note_allowance(owner, allowance);
         self.watcher.handle_call(id, change, routing);
     }
 

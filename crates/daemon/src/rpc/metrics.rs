@@ -70,6 +70,7 @@ impl Submissions {
         };
         let result = match verdict.as_ref().map_err(|refusal| refusal.reason) {
             Ok(_) => "success",
+            Err(_) if verdict.as_ref().is_err_and(|it| it.is_own_quota) => "account-quota-full",
             // Anybody can fill the strangers' quota, and `storage-failed` pages the operator.
             Err(Reason::StorageFailed) if role.is_outsider() => "stranger-storage-failed",
             Err(reason) => reason.as_str(),

@@ -347,7 +347,7 @@ impl Calls {
         match error {
             _ if revisions > 0 => self.undo(id, failure(error), entries, reconciler, cx),
             StorageError::InDoubt(_) => self.reply(id, Reply::InDoubt(error), cx),
-            StorageError::Failed(_) => self.reply(id, failure(error), cx),
+            StorageError::Failed(_) | StorageError::Full(_) => self.reply(id, failure(error), cx),
         }
     }
 

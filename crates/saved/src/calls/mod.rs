@@ -411,5 +411,6 @@ fn failure_of(request: &Request) -> fn(StorageError) -> Reply {
 }
 
 fn storage_refusal(error: StorageError) -> Refusal {
-    Refusal::new(Reason::StorageFailed, error.to_string())
+    let is_own_quota = matches!(error, StorageError::Full(_));
+    Refusal { is_own_quota, ..Refusal::new(Reason::StorageFailed, error.to_string()) }
 }

@@ -9,15 +9,13 @@ use ferro_wire::Moment;
 use super::draft::{Admission, PendingRecord, Then};
 use super::relations::Handle;
 use super::stop::Stop;
+use crate::account::{BYTES_PER_SAT, Charge, Purpose};
 use crate::catalog::Entry;
 use crate::record::{RecordKind, Submitter};
 use crate::records::Records;
+use crate::remainder::Survivors;
 use crate::settings::{SavedSettings, USUAL_RECORD_BYTES};
-use crate::{Allowance, Context, SavedStats, StorageError};
-
-/// What a sat of a stranger's fee pays for on disk, as it does for a witness in a block. Other people's transactions
-/// can make a record large for nothing, so the last quarter of the quota is only for records that are paid for.
-const BYTES_PER_SAT: u64 = 4;
+use crate::{Allowance, Context, QuotaFull, SavedStats, StorageError};
 
 /// A stranger's record at the going price shares its quota only with others at that price, so each rise of the price
 /// makes room. This many quotas bound them all, since what has fallen under the price may never end.
@@ -43,9 +41,9 @@ pub(super) struct Quota {
 /// The records that have been let in, and are not yet in the catalog.
 #[derive(Default)]
 pub(crate) struct Writing {
-    /// The strangers', and all wallets'.
-    bytes: [u64; 2],
-    by_account: BTreeMap<Submitter, u64>,
+    /// Those of all but the strangers, who have a quota of their own.
+    named_bytes: u64,
+    by_owner: BTreeMap<Submitter, u64>,
     pub ladders: u64,
 }
 
@@ -89,7 +87,8 @@ impl Quota {
         cx: &Context<'_>,
     ) -> Result<PendingRecord, Stop> {
         if let Some(allowance) = allowance {
-            check_account((entry, &draft), allowance, writing, records)?;
+            charge((entry, &draft), allowance, (writing, records), cx)
+                .map_err(StorageError::Full)?;
         }
         let Err(error) = self.check((entry, &draft), writing, records, cx) else {
             return Ok(draft);
@@ -114,8 +113,9 @@ impl Quota {
         records: &Records,
         cx: &Context<'_>,
     ) -> Result<(), StorageError> {
-        let bytes =
-            writing.bytes[usize::from(entry.submitter.is_named())] + u64::from(entry.disk_bytes);
+        let owner = entry.submitter;
+        let written_bytes = if owner.is_named() { writing.named_bytes } else { writing.of(owner) };
+        let bytes = written_bytes + u64::from(entry.disk_bytes);
         let fits = |what, used_bytes, quota_bytes, share| {
             fits(what, used_bytes + bytes, quota_bytes, share)
         };
@@ -134,6 +134,7 @@ impl Quota {
             let whose = "saved.stranger_quota_bytes allows";
             let share = match draft.then {
                 _ if is_import => (4 * STRANGER_QUOTAS + 4, whose),
+                // Other people's transactions can make a record large for nothing.
                 Then::Admit(Admission { gain_sat, .. }) if !is_paid(gain_sat) => {
                     (3, "one may use whose fee does not pay for its size")
                 }
@@ -213,35 +214,40 @@ impl Quota {
     }
 }
 
-/// Refuses a named account's new record that does not fit its own quota. That is shared out as the node's is.
-fn check_account(
+/// Charges a named account's draft to its own quota.
+fn charge(
     (entry, draft): (&Entry, &PendingRecord),
-    Allowance { quota_bytes, .. }: Allowance,
-    writing: &Writing,
-    records: &Records,
-) -> Result<(), StorageError> {
-    let entry_of = |old: &Handle| old.slot(&records.catalog).map(|slot| records.catalog[slot]);
-    let mut renewed =
-        draft.relations.ends.iter().chain(&draft.relations.repeats).filter_map(entry_of);
-    if renewed.any(|old| old.is_wanted()) {
-        return Ok(());
+    allowance: Allowance,
+    (writing, records): (&Writing, &Records),
+    cx: &Context<'_>,
+) -> Result<(), QuotaFull> {
+    let (catalog, relations) = (&records.catalog, &draft.relations);
+    let mut used = catalog.usages.charged_to(entry.submitter, cx.clock);
+    let purpose = match entry.kind {
+        RecordKind::Payment => Purpose::Payment,
+        RecordKind::Package | RecordKind::Ladder => Purpose::Rescue,
+        RecordKind::Abandonment => Purpose::Abandonment,
+    };
+    match purpose {
+        Purpose::Abandonment => used.ended_bytes += writing.of(entry.submitter),
+        _ => used.open_bytes += writing.of(entry.submitter),
     }
-    let written = writing.by_account.get(&entry.submitter).copied().unwrap_or(0);
-    let (bytes, usage) =
-        (written + u64::from(entry.disk_bytes), records.catalog.usages.of(entry.submitter));
-    let share = (share_of(entry.kind).0, "its `quota_bytes` leaves for this call");
-    if entry.is_wanted() {
-        fits("this account's open", usage.open_bytes + bytes, quota_bytes, share)?;
-    }
-    match entry.kind.is_by_courier() {
-        true => Ok(()),
-        false => fits(
-            "this account's ended",
-            usage.ended_bytes + bytes,
-            quota_bytes.saturating_mul(2),
-            share,
-        ),
-    }
+    let wanted = |old: &Handle| old.wanted_slot(catalog);
+    let (ended, repeated) =
+        (relations.ends.iter().filter_map(wanted), relations.repeats.as_ref().and_then(wanted));
+    let bytes_of = |slot| u64::from(catalog[slot].disk_bytes);
+    let replaced_bytes = ended.clone().chain(repeated).map(bytes_of).sum();
+    let charge =
+        Charge { purpose, added_bytes: entry.disk_bytes.into(), replaced_bytes, freed_bytes: 0 };
+    // Only a full quota is worth the reads. A record that leaves a remainder frees nothing for sure.
+    allowance.charge(&used, charge).or_else(|_| {
+        let goes_whole = |slot: &_| {
+            let old = records.get(*slot);
+            old.is_ok_and(|old| Survivors::of_bump(&old, &draft.body.record).is_empty())
+        };
+        let freed = ended.filter(goes_whole).chain(repeated).filter(|it| !catalog[*it].was_armed);
+        allowance.charge(&used, Charge { freed_bytes: freed.map(bytes_of).sum(), ..charge })
+    })
 }
 
 fn pays_going_price(draft: &PendingRecord, cx: &Context<'_>) -> bool {
@@ -276,14 +282,18 @@ impl Writing {
         self.count(entries, -1);
     }
 
+    fn of(&self, owner: Submitter) -> u64 {
+        self.by_owner.get(&owner).copied().unwrap_or(0)
+    }
+
     fn count(&mut self, entries: &[Entry], sign: i64) {
         for entry in entries {
-            let bytes = &mut self.bytes[usize::from(entry.submitter.is_named())];
-            *bytes = bytes.strict_add_signed(sign * i64::from(entry.disk_bytes));
-            if entry.submitter.account().is_some() {
-                let own = self.by_account.entry(entry.submitter).or_default();
-                *own = own.strict_add_signed(sign * i64::from(entry.disk_bytes));
+            let bytes = sign * i64::from(entry.disk_bytes);
+            if entry.submitter.is_named() {
+                self.named_bytes = self.named_bytes.strict_add_signed(bytes);
             }
+            let own = self.by_owner.entry(entry.submitter).or_default();
+            *own = own.strict_add_signed(bytes);
             let ladders = sign * i64::from(entry.kind == RecordKind::Ladder);
             self.ladders = self.ladders.strict_add_signed(ladders);
         }

@@ -104,7 +104,7 @@ impl Catalog {
     pub(super) fn insert(&mut self, entry: Entry, record: &Record) -> RecordSlot {
         let slot = self.free.pop().unwrap_or_else(|| self.add_slot());
         self.index.insert(record.subjects(), slot.0);
-        self.count(&entry, 1);
+        self.count(slot, &entry, 1);
         self.file_serial(slot, None, Some(&entry));
         *self.place_mut(slot) = Some(entry);
         slot
@@ -116,7 +116,7 @@ impl Catalog {
         self.set_paid(slot, 0);
         let entry = self.place_mut(slot).take().expect("the slot is in use");
         self.index.remove(record.into_iter().flat_map(Record::subjects), slot.0);
-        self.count(&entry, -1);
+        self.count(slot, &entry, -1);
         self.file_serial(slot, Some(&entry), None);
         self.free.push(slot);
         entry
@@ -134,8 +134,8 @@ impl Catalog {
         let mut new = old;
         change(&mut new);
         debug_assert_eq!(new.priority, old.priority, "other parts find it by its rank");
-        self.count(&old, -1);
-        self.count(&new, 1);
+        self.count(slot, &old, -1);
+        self.count(slot, &new, 1);
         if (old.serial, old.is_wanted()) != (new.serial, new.is_wanted()) {
             self.file_serial(slot, Some(&old), Some(&new));
         }
@@ -157,7 +157,8 @@ impl Catalog {
 
     /// Notes what a confirmed record has paid, or 0 if it is not confirmed.
     pub(super) fn set_paid(&mut self, slot: RecordSlot, paid_sat: u64) {
-        self.usages.set_paid((slot.index(), self[slot].submitter), paid_sat);
+        let entry = self[slot];
+        self.usages.set_paid((slot, &entry), paid_sat);
     }
 
     pub(super) fn get(&self, slot: RecordSlot) -> Option<&Entry> {
@@ -428,7 +429,7 @@ impl Catalog {
         }
     }
 
-    fn count(&mut self, entry: &Entry, sign: i64) {
+    fn count(&mut self, slot: RecordSlot, entry: &Entry, sign: i64) {
         self.highest_timestamp = self.highest_timestamp.max(entry.timestamp);
         if entry.was_armed && entry.is_wanted() && entry.state == State::Unjudged {
             self.unoffered_fired = self.unoffered_fired.strict_add_signed(sign);
@@ -452,7 +453,7 @@ impl Catalog {
             }
             return;
         }
-        self.usages.count(entry, sign);
+        self.usages.count((slot, entry), sign);
         if !entry.is_wanted() {
             stats.ended_bytes = stats.ended_bytes.strict_add_signed(bytes);
         }

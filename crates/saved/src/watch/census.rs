@@ -6,9 +6,12 @@ use ferro_wire::courier::Priority;
 
 use super::row::Item;
 use super::slots::RowSlot;
+use super::tombstones::Kind;
 use crate::catalog::PricedBytes;
 use crate::{Submitter, Usage};
 
+/// What a mark of a slot takes on disk, at most.
+const MARK_BYTES: u64 = 128;
 const PAGE_SLOTS: u32 = 1 << 10;
 /// That of a slot with no armed row, or with one whose fee is unknown. No price is above it.
 const NO_BID: Priority = Priority(u32::MAX);
@@ -43,6 +46,11 @@ impl Census {
         let (usage, own_bids) = self.by_owner.entry(owner).or_default();
         let add = |sum: &mut u64, count: u64| *sum = sum.strict_add_signed(sign * count as i64);
         add(&mut usage.watched, item.watched().is_some().into());
+        match Kind::of(item) {
+            Some(_) => add(&mut usage.tombstones, 1),
+            None if item.is_tombstone() => add(&mut usage.unpaid_armed_bytes, MARK_BYTES),
+            None => {}
+        }
         if let Some(armed) = item.armed() {
             add(&mut usage.armed, 1);
             add(&mut usage.armed_bytes, armed.disk_bytes());

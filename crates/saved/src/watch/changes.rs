@@ -40,6 +40,8 @@ pub(super) struct Changes {
 struct Waiting {
     /// Absent if the node ends or adopts rows by itself.
     id: Option<CallId>,
+    /// That of its first row. What the node does by itself has none, and never gives up its place.
+    owner: Option<Submitter>,
     after: Option<u64>,
     /// What is left of it.
     change: WatchChange,
@@ -210,10 +212,7 @@ impl Changes {
             None => match entry.replaced(table, &records.store) {
                 Ok(replaced) => {
                     records.take_serial();
-                    let is_ending = entry
-                        .rows
-                        .iter()
-                        .any(|(_, row)| row.as_ref().is_none_or(|row| row.item.is_tombstone()));
+                    let is_ending = entry.is_ending(table);
                     Way::Written(
                         records.store.write_call(entry.changes(&replaced), is_ending),
                         Box::new(Judged(entry, replaced)),
@@ -246,7 +245,7 @@ impl Changes {
                 self.doubted_states.retain(|slot| !states.contains(slot));
                 self.succeed(calls, apply(*judged))
             }
-            Err(error @ StorageError::Failed(_)) => {
+            Err(error @ (StorageError::Failed(_) | StorageError::Full(_))) => {
                 self.fail(calls, || Reply::StorageFailed(error.clone()))
             }
             Err(error @ StorageError::InDoubt(_)) => {
@@ -311,13 +310,18 @@ impl Changes {
                 }
             }
         }
+        draft.entry.trim_tombstones(state.0, &state.2.catalog);
         (draft.entry, calls)
     }
 
     fn succeed(&mut self, mut calls: Vec<Waiting>, table: &Table) {
+        let served = BTreeSet::from_iter(calls.iter().filter_map(|call| call.owner));
         if let Some(long) = calls.pop_if(|call| !call.change.steps.is_empty()) {
             self.waiting.push_front(Waiting { is_begun: true, ..long });
         }
+        // Owners take turns. No row is two owners', so only the order of each one's own calls matters.
+        let has_had_turn = |call: &Waiting| call.owner.is_some_and(|it| served.contains(&it));
+        self.waiting.make_contiguous().sort_by_key(has_had_turn);
         for Waiting { id, change, is_disarming, reply, .. } in calls {
             let Some(id) = id else { continue };
             match reply {
@@ -342,7 +346,17 @@ impl Changes {
 impl Waiting {
     fn new(id: Option<CallId>, change: WatchChange, routing: Option<Routing>) -> Self {
         let (after, is_disarming) = (routing.map(|routing| routing.after), change.is_of_channel());
-        Self { id, after, change, is_begun: false, is_disarming, is_urgent: false, reply: None }
+        let owner = id.and(change.next_item()).map(|item| item.owner());
+        Self {
+            id,
+            owner,
+            after,
+            change,
+            is_begun: false,
+            is_disarming,
+            is_urgent: false,
+            reply: None,
+        }
     }
 
     /// A reply that promises no effect does not fit a call that has had some.

@@ -14,6 +14,7 @@ use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, 
 use super::shown::{Signs, former_mark};
 use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, read};
+use crate::account::{Charge, Purpose};
 use crate::context::Context;
 use crate::records::Records;
 use crate::{
@@ -215,19 +216,18 @@ impl<'a> PendingEntry<'a> {
             let is_crowded = item
                 .subjects()
                 .any(|subject| sharing(subject, &self.table.armed) >= MAX_ARMED_PER_TXID);
-            let added_bytes = armed.disk_bytes().saturating_sub(freed_bytes);
-            let own = own.filter(|(it, used)| {
-                added_bytes > 0 && used.armed_bytes + added_bytes > it.armed_quota_bytes
+            let copy = self.copy_of(item).ok().flatten();
+            let earlier = copy.as_ref().and_then(|(_, row)| row.item.armed());
+            let own = own.and_then(|(it, used)| {
+                it.charge(&used, charge_of(armed, earlier, freed_bytes)).err()
             });
-            let limit = own
-                .map(|(it, _)| WatchLimit::Account("armed_quota_bytes", it.armed_quota_bytes))
-                .or(is_over.then_some(WatchLimit::Armed(quota.armed_bytes)))
+            let shared = (is_over.then_some(WatchLimit::Armed(quota.armed_bytes)))
                 .or(is_crowded.then_some(WatchLimit::Crowded));
-            return limit.filter(|_| !self.copy_of(item).is_ok_and(|copy| copy.is_some()));
+            return own.map(WatchLimit::OwnArmed).or(shared.filter(|_| copy.is_none()));
         }
         let own = own.map(|(it, used)| {
-            let most = u64::from(it.max_watched);
-            (most.saturating_sub(used.watched) as usize, WatchLimit::Account("max_watched", most))
+            let room = u64::from(it.max_watched).saturating_sub(used.watched);
+            (room as usize, WatchLimit::OwnWatched(it.max_watched))
         });
         let shared = (quota.room_beside(self.watched), WatchLimit::Watched(quota.watched));
         let ((room, limit), mut new) =
@@ -245,7 +245,8 @@ impl<'a> PendingEntry<'a> {
 
     /// What an account will have once this entry is applied, or a little more.
     fn usage_of(&self, owner: Submitter) -> Usage {
-        let usage = self.records.catalog.usages.of(owner).with_rows(self.table.census.usage(owner));
+        let usage = self.records.catalog.usages.charged_to(owner, self.clock);
+        let usage = usage.with_rows(self.table.census.usage(owner));
         let (watched, armed_bytes) = self.taken.get(&owner).copied().unwrap_or_default();
         Usage {
             watched: usage.watched + watched,
@@ -548,4 +549,13 @@ impl<'a> PendingEntry<'a> {
         let mut copies = self.table.copies_of(item, &self.records.store)?.into_iter();
         Ok(copies.find(|(slot, _)| !self.table.is_own(*slot)))
     }
+}
+
+/// That of an arming which may repeat an `earlier` one, and outranks so many bytes in its slot.
+fn charge_of(armed: &Armed, earlier: Option<&Armed>, outranked_bytes: u64) -> Charge {
+    let mut stored = armed.clone();
+    earlier.inspect(|earlier| stored.follow(earlier));
+    let freed_bytes = earlier.map_or(0, Armed::disk_bytes) + outranked_bytes;
+    let (purpose, added_bytes) = (Purpose::Arming, stored.disk_bytes());
+    Charge { purpose, added_bytes, replaced_bytes: freed_bytes, freed_bytes }
 }

@@ -13,6 +13,7 @@ use super::row::{Finding, Head, Key, Row, RowId};
 use super::scan::Scan;
 use super::slots::RowSlot;
 use super::table::{Table, missing, read};
+use super::tombstones::Kind;
 use crate::disk::Store;
 use crate::{Ending, StorageError};
 
@@ -132,6 +133,22 @@ impl Entry {
             std::iter::repeat_n((Key::Row(slot).number(), row.map(Row::encode)), times)
         });
         rows.chain([(Key::Head.number(), Some(self.head.encode()))]).collect()
+    }
+
+    /// Whether it may use the room that a full disk keeps for endings. The first state of a slot ends nothing, and
+    /// nor does the tombstone of an outpoint that was not watched.
+    pub fn is_ending(&self, table: &Table) -> bool {
+        let arms = self
+            .rows
+            .iter()
+            .any(|(_, row)| row.as_ref().is_some_and(|it| it.item.armed().is_some()));
+        self.rows.iter().any(|(slot, row)| match row {
+            None => !table.tombstones.contains(*slot),
+            Some(Row { item, .. }) => match Kind::of(item) {
+                Some(kind) => kind == Kind::Arming,
+                None => item.is_tombstone() && !arms,
+            },
+        })
     }
 
     /// Brings memory into step with those changes.

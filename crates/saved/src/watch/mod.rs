@@ -6,10 +6,10 @@
 //! | Part | What it owns or does |
 //! |---|---|
 //! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
-//! | [`census`], [`table`] | An index of the rows, and the findings. |
+//! | [`tombstones`], [`census`], [`table`] | An index of the rows, and the findings. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
-//! | [`request`], [`shown`], [`claims`], [`entry`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
+//! | [`request`], [`shown`], [`claims`], [`entry`], [`trimming`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
 //! | [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`removal`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
@@ -43,6 +43,8 @@ mod shown;
 mod slots;
 mod spend;
 mod table;
+mod tombstones;
+mod trimming;
 mod unapplied;
 mod waking;
 

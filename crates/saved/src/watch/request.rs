@@ -22,7 +22,7 @@ pub struct WatchChange {
     /// The calls of one batch take no effect behind one that is void.
     pub(crate) batch: Option<BatchId>,
     /// Whose call it is, and that one's own quota if it is a named account.
-    pub(super) caller: (Submitter, Option<Allowance>),
+    pub(crate) caller: (Submitter, Option<Allowance>),
     /// For the tombstone that is next: where its channel's rows go on.
     pub(super) progress: RowSlot,
     /// What has become of copies so far.
@@ -58,11 +58,14 @@ pub enum WatchLimit {
     /// So many bytes.
     #[error("armed records may take {0} bytes: abandon some, or raise saved.armed_quota_bytes")]
     Armed(u64),
-    /// One of a named account's own, by its name and its value.
+    /// So many outpoints of a named account.
     #[error(
-        "this account is at its `{0}` of {1}: end what it no longer needs, or ask its operator for more"
+        "this account is at its `max_watched` of {0}: end what it no longer needs, or ask its operator for more"
     )]
-    Account(&'static str, u64),
+    OwnWatched(u32),
+    /// A named account's own quota of armed records.
+    #[error(transparent)]
+    OwnArmed(#[from] crate::QuotaFull),
     /// The records of one transaction.
     #[error("at most {MAX_ARMED_PER_TXID} armed records may hold or wait for one transaction")]
     Crowded,

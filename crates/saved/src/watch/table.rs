@@ -11,6 +11,7 @@ use super::census::Census;
 use super::codec::Codec;
 use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Removal, Row, Shown, Size};
 use super::slots::{RowSlot, RowSlotSet};
+use super::tombstones::TombstonesByAge;
 use crate::disk::Store;
 use crate::index::SubjectIndex;
 use crate::{StorageError, Submitter};
@@ -32,7 +33,7 @@ pub(super) struct Table {
     pub watches: RowSlotSet,
     /// Those that hold tombstones, and the same with their serials.
     pub tombstones: RowSlotSet,
-    pub tombstones_by_age: BTreeSet<(u64, RowSlot)>,
+    pub tombstones_by_age: TombstonesByAge,
     /// The channels that have got one since their fired records were last looked at.
     pub just_disarmed: Vec<OutPoint>,
     /// The keys of the wallets' slots whose highest sequences have risen since then.
@@ -98,7 +99,7 @@ impl Table {
             floor: RowSlot(0),
             watches: RowSlotSet::default(),
             tombstones: RowSlotSet::default(),
-            tombstones_by_age: BTreeSet::new(),
+            tombstones_by_age: TombstonesByAge::default(),
             just_disarmed: Vec::new(),
             just_claimed: Vec::new(),
             unwritten_marks: BTreeMap::new(),
@@ -343,7 +344,7 @@ impl Table {
                 self.listening.remove(&word);
             }
         }
-        self.tombstones_by_age.remove(&(row.serial, slot));
+        self.tombstones_by_age.count(slot, row, false);
         self.census.count(slot, &row.item, false);
         let Self { watches, tombstones, listeners, claimants, .. } = self;
         [watches, tombstones, listeners, claimants].into_iter().for_each(|set| set.remove(slot));
@@ -443,7 +444,7 @@ impl Table {
             }
             Item::Tombstone(..) => {
                 self.tombstones.insert(slot);
-                self.tombstones_by_age.insert((row.serial, slot));
+                self.tombstones_by_age.count(slot, row, true);
             }
             Item::HandOver(_) => {}
         }

@@ -42,9 +42,6 @@ use crate::{Ending, StorageError};
 const CHECKS_PER_SLICE: usize = 512;
 /// How long a fired row waits for its record to be durable, before that is asked again.
 const PAUSE: Duration = Duration::from_millis(250);
-/// Stops a loop of removals from filling memory. Beyond so many tombstones the oldest go, some in each round.
-const MAX_TOMBSTONES: usize = if cfg!(test) { 16 } else { 1 << 20 };
-const TRIMMED_PER_ROUND: usize = 1 << 16;
 
 pub(super) struct Waking {
     /// By the height, and by the median time, at which they are due.
@@ -101,7 +98,7 @@ impl Waking {
         let moments = [
             has_checks.then_some(self.held_until),
             Some(self.clearance.poll_timeout().max(self.held_until)),
-            has_endings(table).then_some(self.round.1),
+            (!table.ending.is_empty()).then_some(self.round.1),
             self.put_off.0.first().map(|_| self.put_off.1.max(self.held_until)),
         ];
         moments.into_iter().flatten().min().unwrap_or(Moment::NEVER)
@@ -138,7 +135,7 @@ impl Waking {
         parts: &mut Parts<'_>,
         cx: &Context<'_>,
     ) -> Option<WatchChange> {
-        if !has_endings(parts.table) || cx.clock.now < self.round.1 {
+        if parts.table.ending.is_empty() || cx.clock.now < self.round.1 {
             return None;
         }
         self.round.1 = cx.clock.now + PAUSE;
@@ -149,10 +146,7 @@ impl Waking {
             self.round.1 = cx.clock.now + PAUSE / 10;
         }
         let slots = slots.into_iter().take(count);
-        let mut ended = Vec::from_iter(slots.filter_map(|slot| self.end_of(slot, parts, cx)));
-        let excess = parts.table.tombstones.len().saturating_sub(MAX_TOMBSTONES);
-        let oldest = parts.table.tombstones_by_age.iter().take(excess.min(TRIMMED_PER_ROUND));
-        ended.extend(oldest.map(|&(serial, slot)| Step::End { slot, serial, ending: None }));
+        let ended = Vec::from_iter(slots.filter_map(|slot| self.end_of(slot, parts, cx)));
         (!ended.is_empty()).then(|| WatchChange::of(Source::Node, ended))
     }
 
@@ -338,10 +332,6 @@ impl Waking {
     fn buried_at(&self, block: BlockId) -> u32 {
         block.height.saturating_add(self.keep_blocks)
     }
-}
-
-fn has_endings(table: &Table) -> bool {
-    !table.ending.is_empty() || table.tombstones.len() > MAX_TOMBSTONES
 }
 
 /// Gives an armed row its [`Finding`].

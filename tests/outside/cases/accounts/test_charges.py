@@ -25,6 +25,12 @@ def unwatch(account: Client, number: int) -> None:
     need(not account.post(UNWATCH.replace("NNNN", f"{number + 1:04x}")).get("error"), "a call was refused")
 
 
+def succeeds_if_small(answer: str, is_small: bool) -> None:
+    """A large call may be refused instead, but only for its own account's quota."""
+    if is_small or not answer.startswith("storage-failed: this account's"):
+        succeeds(answer)
+
+
 @reporting_case
 def an_accounts_removals_stay_within_a_bound(is_trigger: bool) -> str | None:
     """The same 96 calls, on one connection with pauses in the control, and on 16 at once in the trigger. It needs 1 GB of disk."""
@@ -125,7 +131,7 @@ def an_accounts_repeats_leave_room_for_anothers_arming(is_trigger: bool) -> str 
         never = Tx([coin(1)], 1_000, outputs=50)
         for pad in 0, 390_000 * is_trigger:
             for n in range(50):
-                succeeds(told(lambda: it.mallory.armpackage([Tx([never.out(n)], 1_000, witness_pad=pad).hex])))  # noqa: B023
+                succeeds_if_small(told(lambda: it.mallory.armpackage([Tx([never.out(n)], 1_000, witness_pad=pad).hex])), pad == 0)  # noqa: B023
         used = totals(it.mallory)["armed_bytes"]
         it.server.kill()
         it.server.again().reaches(1)
@@ -160,7 +166,8 @@ def an_accounts_bumps_leave_room_for_anothers_rescue(is_trigger: bool) -> str | 
         for k in range(100, 103):
             succeeds(told(lambda: it.mallory.submitpackage([Tx([coin(k)], 300).hex])))  # noqa: B023
         for k in range(100, 103):
-            succeeds(told(lambda: it.mallory.submitladder([], hexes(padded_ladder(coin(k), 20 if is_trigger else 1)), 10_000)))  # noqa: B023
+            rungs = padded_ladder(coin(k), 20 if is_trigger else 1)
+            succeeds_if_small(told(lambda: it.mallory.submitladder([], hexes(rungs), 10_000)), not is_trigger)  # noqa: B023
         close = Tx([coin(1)], 0, anchor=True)
         answer = told(lambda: it.alice.submitpackage([close.hex, Tx([close.anchor, coin(2)], 5_000).hex]))
         if answer != "success":

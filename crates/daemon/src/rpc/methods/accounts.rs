@@ -14,10 +14,12 @@ pub(super) const METHODS: &[Method] = &[Method {
     about: "Gives each account's totals, or only the caller's.",
     params: &[],
     result: "`{accounts: [{id, name, open, settled, armed, watched, open_bytes, armed_bytes, \
-             fees_sat, quota_bytes, armed_quota_bytes, max_watched}]}`. `fees_sat` is what its \
-             confirmed records have paid, for as long as those are kept. The name and the quotas are \
-             null for account 0, which is that of `wallet_auth`, and for one that this server's file \
-             lacks.",
+             unpaid_bytes, unpaid_armed_bytes, ended_bytes, tombstones, fees_sat, quota_bytes, \
+             armed_quota_bytes, max_watched}]}`. `fees_sat` is what its confirmed records have paid, \
+             for as long as those are kept. The unpaid bytes are what its settled records take beyond \
+             four for each of those sats, and the second figure includes its slots. The name and the \
+             quotas are null for account 0, which is that of `wallet_auth`, and for one that this \
+             server's file lacks.",
     plan: listaccounts,
 }];
 
@@ -49,6 +51,10 @@ fn totals((owner, usage): (Submitter, Usage)) -> Totals {
         open_bytes,
         armed_bytes,
         fees_sat,
+        unpaid_bytes: usage.unpaid_bytes,
+        unpaid_armed_bytes: usage.unpaid_armed_bytes,
+        ended_bytes: usage.ended_bytes,
+        tombstones: usage.tombstones,
         ..Totals::default()
     }
 }

@@ -1,6 +1,7 @@
 //! One account's calls cost another nothing, and an honest account's quota never costs it a rescue.
 
 mod pins;
+mod quotas;
 
 use super::*;
 use crate::{Allowance, LadderSubmission, Submitter};

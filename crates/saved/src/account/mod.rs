@@ -1,5 +1,10 @@
 //! Whose a record is. Every rule that lets one call repeat, end or show another's record asks this first.
 
+mod charge;
+
+pub use charge::QuotaFull;
+pub(crate) use charge::{BYTES_PER_SAT, Charge, Purpose};
+
 /// Who made a call: the strangers, the node's own wallet, or one of its operator's named accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Submitter(u32);
@@ -26,14 +31,22 @@ pub struct Usage {
     pub settled: u64,
     /// What the confirmed ones among those have paid.
     pub fees_sat: u64,
+    /// The disk that the settled ones take which were never armed, beyond what those fees pay for.
+    pub unpaid_bytes: u64,
+    /// The same for those that were, with the marks of its slots.
+    pub unpaid_armed_bytes: u64,
     /// The disk that its abandonments take, and the records that its calls have ended.
     pub ended_bytes: u64,
+    /// The first of those two.
+    pub abandonment_bytes: u64,
     /// Its armed records.
     pub armed: u64,
     /// The disk that those take, and the open ones that have fired.
     pub armed_bytes: u64,
     /// Its watched outpoints.
     pub watched: u64,
+    /// The notes of the watches and armings that it has removed.
+    pub tombstones: u64,
 }
 
 impl Submitter {
@@ -88,7 +101,9 @@ impl Default for Submitter {
 impl Usage {
     /// Adds what the table of armed records and watches has.
     pub(crate) fn with_rows(self, rows: Self) -> Self {
-        let Self { armed, armed_bytes, watched, .. } = rows;
-        Self { armed, armed_bytes: self.armed_bytes + armed_bytes, watched, ..self }
+        let Self { armed, watched, tombstones, .. } = rows;
+        let armed_bytes = self.armed_bytes + rows.armed_bytes;
+        let unpaid_armed_bytes = self.unpaid_armed_bytes + rows.unpaid_armed_bytes;
+        Self { armed, armed_bytes, unpaid_armed_bytes, watched, tombstones, ..self }
     }
 }

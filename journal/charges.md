@@ -1,0 +1,65 @@
+# Charging accounts
+
+**Every stored byte, row and place in a queue has an owner. One function, `Allowance::charge`, says whether a named account's call fits. What cannot be refused is trimmed from the owner that has too much.**
+
+## The problem
+
+[Accounts](accounts.md) were built by widening "the wallet" to many wallets. One predicate, in 30 places, meant both "gets events" and "is trusted". So each exception that was made for the operator's own wallet was open to a customer:
+
+| Exception | What a quota of 1 MB, or the default, then stored |
+|---|---|
+| [A repeated arming passes](bugs/armed-repeats-pass-an-accounts-quota.md) | 19.5 MB |
+| [A repeated submission passes](bugs/resent-firings-pass-an-accounts-quota.md) | 23 MB |
+| [A bump passes](bugs/accounts-bumps-fill-the-nodes-quota.md) | 22 MB |
+| [Settled records are free](bugs/settled-records-let-an-account-fill-the-disk.md) | 452 MB in seconds, with no coin |
+| [Ended records refuse no rescue](bugs/accounts-ended-records-stop-all-payments.md) | 54 MB, which stopped all payments |
+| [A removal always leaves a tombstone](bugs/account-fills-the-node-with-tombstones.md) | 1.8 GB in 91 s |
+
+## The rule
+
+Each of an account's two quotas, counted as at least 256 KiB for all but the first line, bounds its own side:
+
+| A call that | Passes while |
+|---|---|
+| is new | live records fit one quota, and settled ones two, beyond four bytes for each sat that they paid |
+| replaces something, and adds nothing | always |
+| at most doubles what it replaces | live and settled records fit four quotas |
+| replaces something much smaller | live records also fit two quotas |
+
+Payments get three quarters of the first line. New records stop at three quotas, so the fourth is always there for bumps. Ended records take four more of `quota_bytes` for a minute, and a quarter over one after that.
+
+## The options
+
+The first two were weighed by their arithmetic, and not built.
+
+| Option | Verdict |
+|---|---|
+| Give an account the strangers' bound: a quota of unpaid bytes in 144 blocks, charged at the call | No. A ladder of 32 rungs takes 8,063 bytes, of which its 1,000 sat pay for 4,000. New ladders would stop after about 4,100, and *bumps* after twice that, though all had confirmed. That count is also lost at a restart. |
+| Always pass a bump that at most doubles | Not without a ceiling. Fifteen doublings take 250 bytes to 8 MB, for each record. |
+| Leave an account's excess out of the node's own quota | No. Only calls bring allowances, so after a restart or an election the node could not tell the excess. The manual asks for four times the sum instead. |
+| Refuse rescues for ended bytes | No. An honest herd of 15,000 closes with four bumps each ends 27 MB in under a minute. |
+| Forget young abandonments too | No. An abandonment must outlive its reply, and is what stops a late call. Four quotas of them in one minute refuse new records instead. |
+| One cap on tombstones, watches first | No. An entry cannot remove what it adds, so a flood of watches would still push out 2,048 of armings. Two caps are simpler. |
+| Charge from the catalog, as it is now | Chosen. It is the same after a restart and at a new leader. |
+
+## Each table that a call can grow
+
+| Table | Owner | Bound |
+|---|---|---|
+| Open and settled records, and their entries in the catalog | Account | Four times `quota_bytes`, and what confirmed fees pay for |
+| Armed rows, fired records, slots' marks | Account | Four times `armed_quota_bytes`, and the same |
+| Ended records | Account | Four times `quota_bytes`. All owners share the node's quota equally. |
+| Watches and their findings | Account | `max_watched` |
+| Tombstones | Account and kind | Twice `max_watched`, and one for each KiB of `armed_quota_bytes` |
+| Rows that wait for one parent | Account | 4,096 |
+| The line of armings and watches | Account | The RPC server's. Owners take turns, an entry at a time. |
+| The line of submissions | The coin | The RPC server's. Only calls on the same coins wait for each other. |
+| Strangers' records | All strangers | [Their own quota](../docs/spec.md#quotas-and-damage) |
+
+## What is left
+
+- **A member that has never led knows no allowances.** It holds ended records only to the node's quota, at the cost of the largest owners. As leader it trims at the account's first call, and refuses nothing for what it is about to trim.
+- **A record does not say who paid its fee.** An account that copies others' pooled transactions is credited with their fees, at most for four quotas a block. Crediting only what a call adds to the pool would charge every wallet that uses two providers.
+- **Remainders and reorganizations are never refused.** A bump that leaves a remainder is therefore taken to free nothing.
+- **An account's call reads all its own rivals**, up to its quota. A cap would leave a beaten record wanted.
+- **A full disk's reserve has no owners.** Any account's bumps can use it up.
