@@ -61,6 +61,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
 | [Watching and arming](watching.md) | Both are rows of one compact table. Each member finds spends for itself, a cursor is a block and a serial, and firing is a move. |
 | [Firing](firing.md) | An armed record is offered before it is written, and ends no other. |
+| [Present parents](present-parents.md) | An armed record asks the pool about each absent parent itself, and keeps the ancestors that were pooled when it was armed. |
 | [Segments](saved-segments.md) | That log grew to be the whole store: it can be read on a full disk, gives space back, and tells damage from a torn write. |
 | [A store knows that it is incomplete](incomplete-store.md) | A start salvages by itself. A file beside the store finds a loss, and the node then denies nothing. |
 | [Salvage without an operator](salvage-without-an-operator.md) | A running node writes damaged records again from memory, and no unreadable file or old format ends a start. |

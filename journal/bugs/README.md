@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-770 of 917 are fixed, and 10 are physical limits.
+775 of 917 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -23,13 +23,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
 - A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
-- A record that is armed while reads of `chain/` fail can take a confirmed parent for missing, and then never fires. Arm again what you armed during such a fault. ([Details](unreadable-coins-put-an-arming-to-sleep.md))
 - At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
-- One account's locked parent can make another's armed claim fire early. ([Details](locked-parent-fires-anothers-armed-claim.md))
 - Two accounts' ladders for one commitment outbid each other if their lists of parents differ. ([Details](accounts-bid-for-one-commitment.md))
 - A member that is cut off from its group pays the top rung of a ladder that was abandoned meanwhile. ([Details](cut-off-member-pays-an-abandoned-ladder.md))
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
-- An armed justice does not fire once the pooled parent of its fee coin has been evicted. Submit that parent yourself. ([Details](justice-sleeps-once-its-pooled-fee-coin-is-evicted.md))
 - A group without a leader does not outbid a ladder's rival until the deadline, so a cheap rival can confirm. ([Details](leaderless-ladder-loses-to-a-cheap-rival.md))
 - At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
 - A member that missed over 64 bumps of a payment offers that payment again with its child. ([Details](member-that-missed-many-bumps-offers-a-beaten-payment.md))
@@ -47,7 +44,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One account's many bumps can keep another from being told of a rival. ([Details](account-hides-a-rival-from-another.md))
 - An account with the name and password of `wallet_auth` is taken in silence, and strands that wallet's records and slots. ([Details](account-takes-over-the-wallets-password.md))
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
-- At a full relay, a saved parent cannot be spent if its remainder has a member under the minimum feerate. ([Details](cheap-member-hides-a-saved-parent.md))
 - A damaged node can refuse a slot's latest state, and fire the older one at `markcomplete`. Abandon the older state first. ([Details](damaged-node-refuses-the-latest-state.md))
 - After a lone node's -20, the status and `abandonpackage` say -5, although a kill can still bring the package back. Save something else there before you rely on that answer. ([Details](denied-payment-in-doubt-comes-back.md))
 - A group whose data directories are all emptied says that it is healthy, and denies what it had saved. ([Details](emptied-group-passes-for-new.md))
@@ -77,7 +73,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If every member of a group is incomplete, and all restart before the restore has ended, the group can stay without a leader for good. Back up a member, empty all the data directories, and restore both files. ([Details](incomplete-group-hangs-after-a-restart.md))
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
-- An armed claim can fire while a rival of its evicted parent is pooled. ([Details](armed-claim-fires-beside-its-parents-rival.md))
 - An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
 - A lone node's backup can fail with "a watched or armed record is missing" while wallets arm their next states, disarm or unwatch. Run it again, and do not restore its `FILE.new`. ([Details](backup-fails-beside-a-removal.md))
 - Stopping Core Lightning can leave its last penalties unarmed. ([Details](clean-stop-leaves-a-penalty-unarmed.md))
@@ -250,7 +245,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [trailing-leader-takes-the-state-after-a-public-one](trailing-leader-takes-the-state-after-a-public-one.md) | 1 | lost data, wrong answer | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
 | [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | fixed |
-| [unreadable-coins-put-an-arming-to-sleep](unreadable-coins-put-an-arming-to-sleep.md) | 1 | lost data, broken promise | **open** |
+| [unreadable-coins-put-an-arming-to-sleep](unreadable-coins-put-an-arming-to-sleep.md) | 1 | lost data, broken promise | fixed |
 | [unrelated-damage-revives-a-disarmed-record](unrelated-damage-revives-a-disarmed-record.md) | 1 | lost data | fixed |
 | [unstamped-backup-outranks-a-later-one](unstamped-backup-outranks-a-later-one.md) | 1 | lost data, broken promise | fixed |
 | [unwritten-block-is-acknowledged](unwritten-block-is-acknowledged.md) | 1 | lost data | fixed |
@@ -271,7 +266,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [false-outline-stops-the-network](false-outline-stops-the-network.md) | 1 | security, crash or hang | fixed |
 | [forged-witness-enters-after-a-drain](forged-witness-enters-after-a-drain.md) | 1 | security, broken promise | fixed |
 | [heavy-twin-replaces-a-remembered-parent](heavy-twin-replaces-a-remembered-parent.md) | 1 | security | fixed |
-| [locked-parent-fires-anothers-armed-claim](locked-parent-fires-anothers-armed-claim.md) | 1 | security | **open** |
+| [locked-parent-fires-anothers-armed-claim](locked-parent-fires-anothers-armed-claim.md) | 1 | security | fixed |
 | [long-argument-stalls-a-gateway](long-argument-stalls-a-gateway.md) | 1 | security, crash or hang | fixed |
 | [long-ids-exhaust-memory](long-ids-exhaust-memory.md) | 1 | security, crash or hang | fixed |
 | [many-listings-exhaust-memory](many-listings-exhaust-memory.md) | 1 | security, crash or hang | fixed |
@@ -391,7 +386,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [full-disk-keeps-an-armed-ladder-from-firing](full-disk-keeps-an-armed-ladder-from-firing.md) | 1 | broken promise | fixed |
 | [full-relay-makes-each-ladder-outbid-the-last](full-relay-makes-each-ladder-outbid-the-last.md) | 1 | broken promise | fixed |
 | [imports-keep-a-ladder-from-its-deadline](imports-keep-a-ladder-from-its-deadline.md) | 1 | broken promise | fixed |
-| [justice-sleeps-once-its-pooled-fee-coin-is-evicted](justice-sleeps-once-its-pooled-fee-coin-is-evicted.md) | 1 | broken promise | **open** |
+| [justice-sleeps-once-its-pooled-fee-coin-is-evicted](justice-sleeps-once-its-pooled-fee-coin-is-evicted.md) | 1 | broken promise | fixed |
 | [justices-bid-against-each-other](justices-bid-against-each-other.md) | 1 | broken promise | fixed |
 | [ladder-climbs-for-a-confirmed-commitment](ladder-climbs-for-a-confirmed-commitment.md) | 1 | broken promise | fixed |
 | [ladder-outbids-its-lost-bump](ladder-outbids-its-lost-bump.md) | 1 | broken promise | fixed |
@@ -480,7 +475,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [buried-record-keeps-a-group-from-forming](buried-record-keeps-a-group-from-forming.md) | 2 | wrong answer, crash or hang | fixed |
 | [cheap-child-keeps-its-bump-out-of-view](cheap-child-keeps-its-bump-out-of-view.md) | 2 | wrong answer | fixed |
 | [cheap-justice-is-not-at-risk](cheap-justice-is-not-at-risk.md) | 2 | wrong answer | **open** |
-| [cheap-member-hides-a-saved-parent](cheap-member-hides-a-saved-parent.md) | 2 | wrong answer | **open** |
+| [cheap-member-hides-a-saved-parent](cheap-member-hides-a-saved-parent.md) | 2 | wrong answer | fixed |
 | [cheaper-bump-passes-after-a-start](cheaper-bump-passes-after-a-start.md) | 2 | wrong answer | fixed |
 | [child-is-judged-without-its-uncles](child-is-judged-without-its-uncles.md) | 2 | wrong answer | fixed |
 | [child-of-a-just-evicted-parent-is-refused](child-of-a-just-evicted-parent-is-refused.md) | 2 | wrong answer | fixed |
@@ -658,7 +653,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unservable-branch-stops-builders](unservable-branch-stops-builders.md) | 2 | crash or hang, broken promise | fixed |
 | [abandoned-dial-silences-a-lane](abandoned-dial-silences-a-lane.md) | 2 | broken promise | fixed |
 | [adopted-ladder-waits-behind-what-it-bumps](adopted-ladder-waits-behind-what-it-bumps.md) | 2 | broken promise | fixed |
-| [armed-claim-fires-beside-its-parents-rival](armed-claim-fires-beside-its-parents-rival.md) | 2 | broken promise | **open** |
+| [armed-claim-fires-beside-its-parents-rival](armed-claim-fires-beside-its-parents-rival.md) | 2 | broken promise | fixed |
 | [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | fixed |
 | [armed-record-gets-no-at-risk-event](armed-record-gets-no-at-risk-event.md) | 2 | broken promise | **open** |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |

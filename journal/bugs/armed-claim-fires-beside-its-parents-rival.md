@@ -1,15 +1,11 @@
 # armed-claim-fires-beside-its-parents-rival
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on armed records
 - **Cases:** `an_armed_claim_stays_hidden_while_a_rival_of_its_parent_is_pooled`
-- **Tests:** none
-
-## Known issue
-
-An armed claim can fire while a rival of its evicted parent is pooled.
+- **Tests:** `a_saved_parent_that_is_under_the_floor_and_has_a_rival_is_missing`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ A wallet has saved its commitment, and armed a claim on it. Fees rise, the commi
 
 `is_replaced` is false for any record that is under the floor, whatever the pool holds (saved/src/status.rs), and saved/src/watch/parents.rs takes that answer. That is by reading, and both orders of the rise and the rival show it. In `Parents::among`, count a parent as missing if the pool has a double spend of it or of an unconfirmed ancestor. The rule is new since f7429a71.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The rule for parents](../present-parents.md) counts one as missing while the pool has a rival of it or of an unconfirmed ancestor.
+
+## Cost
+
+See that page.

@@ -1,15 +1,11 @@
 # cheap-member-hides-a-saved-parent
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on armed records
 - **Cases:** `saved_parent_can_be_spent_although_its_remainder_has_a_cheap_member`
-- **Tests:** none
-
-## Known issue
-
-At a full relay, a saved parent cannot be spent if its remainder has a member under the minimum feerate.
+- **Tests:** `saved_parent_can_be_spent_although_its_remainder_has_a_cheap_member`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ A package has a parent of 800 sat, a middle member of 5 sat, and a child that pa
 
 The remainder as a whole is refused for the minimum feerate, so it does not count as kept out. `needs_child` then asks only whether the spent transaction itself is under that minimum (saved/src/status.rs). That is by reading, and the control agrees. One cure: judge the parent with its own ancestors, apart from the record's other members. f7429a71 does it too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The rule for parents](../present-parents.md) lets a call bring any saved parent that is valid, whatever keeps the rest of its record out.
+
+## Cost
+
+See that page.

@@ -25,6 +25,6 @@ The first version also fired on a parent whose record had not been offered since
 
 ## Cost
 
-The node must have the parent. One that it has only seen in its pool is missing once it is evicted, so a wallet submits the parent of its fee coin to the node that it arms.
+The node must have the parent. One that it has only seen in its pool is missing once it is evicted, so a wallet had to submit the parent of its fee coin. [The row now keeps it](../present-parents.md).
 
 By reasoning, a record whose parent is saved and displaced is checked at each block.

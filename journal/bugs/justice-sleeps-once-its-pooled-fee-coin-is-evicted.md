@@ -1,15 +1,11 @@
 # justice-sleeps-once-its-pooled-fee-coin-is-evicted
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on armed records
 - **Cases:** `a_justice_fires_although_its_fee_coin_was_evicted`
-- **Tests:** none
-
-## Known issue
-
-An armed justice does not fire once the pooled parent of its fee coin has been evicted. Submit that parent yourself.
+- **Tests:** `a_row_keeps_the_parent_of_its_fee_coin_that_was_only_pooled`, `a_row_sends_no_kept_parent_past_its_rival_and_keeps_no_close`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ A justice's fee coin is the change of a payment that is in the node's pool when 
 
 An arming keeps none of its pooled ancestors, and only a saved parent counts (saved/src/watch/parents.rs). That is by reading. It is the form that evicted-fee-coin-keeps-a-justice-armed lists under Cost. Save the unconfirmed ancestors with the row, or as a payment in the same call. Also list an armed record whose funding is spent by its awaited parent.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The rule for parents](../present-parents.md) has a row keep the ancestors that were pooled at its arming, and fire with them.
+
+## Cost
+
+See that page. A record whose funding is spent, and that still lacks another parent, is not yet listed as at risk.

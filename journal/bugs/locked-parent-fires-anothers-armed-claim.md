@@ -1,15 +1,11 @@
 # locked-parent-fires-anothers-armed-claim
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on armed records
 - **Cases:** `an_account_cannot_fire_anothers_armed_claim_with_a_locked_parent`
-- **Tests:** none
-
-## Known issue
-
-One account's locked parent can make another's armed claim fire early.
+- **Tests:** `a_saved_parent_that_no_fee_would_get_in_is_missing`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ Mallory can have the node send Alice's armed claim, with any preimage in it, to 
 
 `saved/src/status.rs` counts a saved transaction as kept out whenever another member of its record has a pooled rival, and does not ask whether the pool would take it at any fee. Any account's record counts. Proven by the control. Make a dry run of the parent with its ancestors. f7429a71 has no accounts.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The rule for parents](../present-parents.md) judges the parent itself, with its ancestors, and not the record that holds it.
+
+## Cost
+
+See that page.

@@ -106,6 +106,20 @@ fn confirmed_from(min_height: u32, record: &Record, chain: &dyn ChainView) -> (V
     (found, lookups_left == 0 || misfits > 0)
 }
 
+/// The one of `txs` that has this txid, followed by its ancestors among them.
+pub(super) fn family_among(txid: Txid, txs: &[Tx]) -> Vec<Tx> {
+    let (mut family, mut next) = (Vec::from_iter(find_tx(txs, &txid)), 0);
+    while let Some(child) = family.get(next).cloned() {
+        for parent in parents(&child) {
+            if find_tx(&family, &parent).is_none() {
+                family.extend(find_tx(txs, &parent));
+            }
+        }
+        next += 1;
+    }
+    family
+}
+
 pub(super) fn pooled_tx(pool: &Pool, txid: &Txid) -> Option<Tx> {
     pool.tx(pool.key_of(txid)?).cloned()
 }

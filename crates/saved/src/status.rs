@@ -218,22 +218,41 @@ pub(super) fn kept_out(
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
-    family_outside(reconciler, (txid, false), pool, chain)
+    family_outside(reconciler, (txid, Need::Read), pool, chain)
 }
 
-/// The same for the parent of a call, which may also be one that pays less than the minimum without a child.
+/// The same for the parent of a call, which may be any that is valid, whatever keeps the rest of its record out.
 pub(super) fn spendable(
     reconciler: &Reconciler,
     txid: Txid,
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
-    family_outside(reconciler, (txid, true), pool, chain)
+    family_outside(reconciler, (txid, Need::Call), pool, chain)
+}
+
+/// The same for the parent of an armed record. No pool will judge that before it is sent, so the parent gets no
+/// benefit of any doubt: it is known to be valid on this tip, and meets no pooled rival.
+pub(super) fn surely_spendable(
+    reconciler: &Reconciler,
+    txid: Txid,
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> Result<Vec<Tx>, StorageError> {
+    family_outside(reconciler, (txid, Need::Firing), pool, chain)
+}
+
+/// What a saved transaction outside the pool is wanted for.
+#[derive(Clone, Copy)]
+enum Need {
+    Read,
+    Call,
+    Firing,
 }
 
 fn family_outside(
     reconciler: &Reconciler,
-    (txid, has_child): (Txid, bool),
+    (txid, need): (Txid, Need),
     pool: &Pool,
     chain: &dyn ChainView,
 ) -> Result<Vec<Tx>, StorageError> {
@@ -247,12 +266,9 @@ fn family_outside(
             || record.ancestors.iter().any(|ancestor| ancestor.txid() == txid);
         let outlook = RungOutlook::of([txid], &record, pool, chain);
         // The pool's log may be unread, and a record does not note why it has left.
-        let has_rival = |tx: &Tx| {
-            !pool.contains(&tx.txid()) && tx.outpoints().any(|coin| pool.spender(&coin).is_some())
-        };
         let is_replaced = !entry.is_under_floor
             && entry.state != State::Unjudged
-            && outlook.unconfirmed.iter().any(has_rival);
+            && meets_rival(&outlook.unconfirmed, pool);
         // It is withheld if it or an ancestor is beaten.
         let is_offered = outlook.unconfirmed.first().is_some_and(|tx| tx.txid() == txid);
         if is_shown
@@ -267,24 +283,43 @@ fn family_outside(
                 Ok(!siblings.is_empty()
                     || !paying_siblings(&reconciler.records, &whole(), pool, chain)?.is_empty())
             };
-            let is_under_minimum =
-                |tx| record.feerate(tx, chain).cmp_rate(pool.limits().min_relay_feerate()).is_lt();
-            let needs_child =
-                has_child && entry.is_remainder && record.find(&txid).is_some_and(is_under_minimum);
-            // The record's refusal may be for a rival of a member that this one does without.
-            let is_beside_rival = || has_child && whole().iter().any(has_rival);
-            // Without its siblings, the record may not even pay the minimum.
-            if may_be_kept_out(entry)
-                || entry.state == State::Pooled
-                || needs_child
-                || is_beside_rival()
-                || is_helped()?
-            {
+            let family = &outlook.unconfirmed;
+            let is_out_for_room = may_be_kept_out(entry) || entry.state == State::Pooled;
+            if match need {
+                // Without its siblings, the record may not even pay the minimum.
+                Need::Read => is_out_for_room || is_helped()?,
+                Need::Call => {
+                    is_out_for_room
+                        || is_valid(family, record.is_verified, pool, chain)
+                        || is_helped()?
+                }
+                Need::Firing => is_valid_and_unopposed(family, record.is_verified, pool, chain),
+            } {
                 return Ok([outlook.unconfirmed, siblings].concat());
             }
         }
     }
     Ok(Vec::new())
+}
+
+/// Whether a transaction and its unconfirmed ancestors may count as pooled, as far as that shows without a dry run.
+pub(super) fn is_valid_and_unopposed(
+    family: &[Tx],
+    is_verified: bool,
+    pool: &Pool,
+    chain: &dyn ChainView,
+) -> bool {
+    !meets_rival(family, pool) && is_valid(family, is_verified, pool, chain)
+}
+
+fn is_valid(family: &[Tx], is_verified: bool, pool: &Pool, chain: &dyn ChainView) -> bool {
+    pool.fees_sat(family, chain).is_ok()
+        && pool.sendable(family, is_verified, chain).len() == family.len()
+}
+
+fn meets_rival(family: &[Tx], pool: &Pool) -> bool {
+    let mut unpooled = family.iter().filter(|tx| !pool.contains(&tx.txid()));
+    unpooled.any(|tx| tx.outpoints().any(|coin| pool.spender(&coin).is_some()))
 }
 
 /// What beats the going price needs no more fee, whatever this pool would ask.

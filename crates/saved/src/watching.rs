@@ -33,6 +33,13 @@ impl Saved {
         Sequence { routing, batch, memo, submitter, allowance, .. }: Sequence,
         cx: &Context<'_>,
     ) {
+        // A parent that has only passed for missing would date its deadline.
+        if cx.chain.has_damaged_coins() {
+            armed.awaited.clear();
+        }
+        let is_own = |entry: &Entry| entry.is_open() && entry.submitter == submitter;
+        armed
+            .leave_out_parents(|txid| self.reconciler.records.named(txid, is_own).next().is_some());
         // One whose record cannot be read is missing for now.
         if let Ok(parents) = Parents::among(armed.awaited.clone(), &self.reconciler, cx) {
             armed.awaited = parents.missing;

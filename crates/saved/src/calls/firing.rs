@@ -150,7 +150,12 @@ impl Fired {
         }
         let txs = Vec::from_iter(record.submitted_txs().cloned());
         let kept_out = ancestors_kept_out(&txs, reconciler, cx)?;
-        let source = |txid: &Txid| cx.tx_above_tip(txid).or_else(|| find_tx(&kept_out, txid));
+        let spare = |txid: &Txid| {
+            find_tx(&self.twins, txid).filter(|_| cx.chain.confirmed_height(txid).is_none())
+        };
+        let source = |txid: &Txid| {
+            cx.tx_above_tip(txid).or_else(|| find_tx(&kept_out, txid)).or_else(|| spare(txid))
+        };
         record.ancestors = missing_from(&record, source).into();
         keep_best(&mut record, &self.twins, cx);
         shed_excess(&mut record);

@@ -10,14 +10,14 @@ use ferro_pool::{Pool, Reason, Refusal};
 use ferro_wire::{Reader, WireError};
 
 use super::codec::Codec;
-use crate::ancestors::pooled_tx;
+use crate::ancestors::{find_tx, missing_from, pooled_tx};
 use crate::disk::format::EncodedTxs;
 use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
 use crate::memo::Memo;
-use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Submitter};
+use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Record, Submitter, Terms};
 use crate::stamps::Timestamp;
 
 /// What a row takes on the disk beside its transactions and their ids.
@@ -69,7 +69,8 @@ pub struct Armed {
     pub(crate) sightings: Option<Box<Sightings>>,
     /// Left encoded, so that a start need not hash them.
     txs: Box<[u8]>,
-    /// Some of those as earlier armings had them. Which witness is valid may show only when it fires.
+    /// Some of those as earlier armings had them, since which witness is valid may show only when it fires. And their
+    /// [ancestors](Self::ancestors).
     twins: Box<[u8]>,
 }
 
@@ -136,8 +137,20 @@ impl Arming {
                 chain,
             ),
             txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
-            twins: Box::default(),
+            twins: encoded(&self.pooled_ancestors(pool)),
         }))
+    }
+
+    /// Those that an eviction would leave nobody to pay for. The channel's close is not this record's to send.
+    fn pooled_ancestors(&self, pool: &Pool) -> Vec<Tx> {
+        if !self.coins().any(|coin| pool.contains(&coin.txid)) {
+            return Vec::new();
+        }
+        let children = self.ladder.as_ref().map_or(&[][..], |(children, _)| children);
+        let record =
+            Record::new(Timestamp(0), Terms::of_children(children, 0), self.txs.clone().into());
+        let is_close = |tx: &Tx| tx.outpoints().any(|coin| Some(coin) == self.funding);
+        missing_from(&record, |txid| pooled_tx(pool, txid).filter(|tx| !is_close(tx)))
     }
 
     /// What its package or its top rung pays, if the node has all the parents. Otherwise a top rung that spends the same
@@ -269,6 +282,25 @@ impl Armed {
         &self.txids[self.txids.len() - self.ladder.map_or(0, |(count, _)| count as usize)..]
     }
 
+    /// The ancestors that were pooled when it was armed.
+    pub(super) fn ancestors(&self) -> Vec<Tx> {
+        Vec::from_iter(
+            decoded(&self.twins).into_iter().filter(|tx| !self.txids.contains(&tx.txid())),
+        )
+    }
+
+    /// Keeps no copy of a parent that `is_saved` apart, so that its wallet can still end it.
+    pub(crate) fn leave_out_parents(&mut self, is_saved: impl Fn(Txid) -> bool) {
+        let mut ancestors = decoded(&self.twins);
+        if !ancestors.is_empty()
+            && let Ok(arming) = self.open()
+        {
+            let is_parent = |txid| arming.coins().any(|coin| coin.txid == txid);
+            ancestors.retain(|tx| !(is_parent(tx.txid()) && is_saved(tx.txid())));
+            self.twins = encoded(&ancestors);
+        }
+    }
+
     /// Its deadline, in blocks after its start.
     pub fn blocks(&self) -> Option<u32> {
         self.ladder.map(|(_, blocks)| blocks).or(self.memo.blocks())
@@ -342,8 +374,14 @@ impl Armed {
     }
 
     /// A repeat waits for the same parents as the arming before it, counts from the same block, and keeps
-    /// its goal and its witnesses.
+    /// its goal, its witnesses and its ancestors.
     pub(super) fn follow(&mut self, earlier: &Self) {
+        let mut ancestors = earlier.ancestors();
+        self.awaited.retain(|txid| find_tx(&ancestors, txid).is_none());
+        let is_new = |tx: &Tx| {
+            find_tx(&ancestors, &tx.txid()).is_none() && !earlier.awaited.contains(&tx.txid())
+        };
+        ancestors.extend(Vec::from_iter(self.ancestors().into_iter().filter(is_new)));
         let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
         (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
         self.goal = earlier.goal.repeated(self.goal);
@@ -353,6 +391,7 @@ impl Armed {
         let mut others =
             [&earlier.twins, &earlier.txs, &self.twins].map(|txs| decoded(txs)).concat();
         others.sort_by_key(Tx::weight);
+        others.retain(|tx| self.txids.contains(&tx.txid()));
         let (mut kept, mut twins) = (decoded(&self.txs), Vec::new());
         for tx in others {
             let has_room = kept.iter().filter(|own| own.txid() == tx.txid()).count() <= MAX_TWINS
@@ -362,7 +401,7 @@ impl Armed {
                 kept.push(tx);
             }
         }
-        self.twins = twins.into();
+        self.twins = [&twins[..], &encoded(&ancestors)].concat().into();
     }
 
     pub(super) fn read_without_height(reader: &mut Reader<'_>) -> Result<Self, WireError> {
@@ -393,6 +432,10 @@ impl Armed {
         let label_bytes = self.memo.label.as_ref().map_or(0, |label| label.as_str().len());
         (OVERHEAD_BYTES + id_bytes + label_bytes + self.txs.len() + self.twins.len()) as u64
     }
+}
+
+fn encoded(txs: &[Tx]) -> Box<[u8]> {
+    Vec::from_iter(txs.iter().map(Tx::bytes)).concat().into()
 }
 
 fn decoded(txs: &[u8]) -> Vec<Tx> {

@@ -49,7 +49,8 @@ impl Watcher {
             let row = read::<Row>(Key::Row(slot), &reconciler.records.store).ok()??;
             let armed = row.item.armed().filter(|armed| armed.memo != Memo::default())?;
             let arming = armed.open().ok()?;
-            let start = armed.blocks().and_then(|_| Parents::of(&arming, reconciler, cx).ok());
+            let start =
+                armed.blocks().and_then(|_| Parents::of((&arming, armed), reconciler, cx).ok());
             let start = start.map(|parents| count_start((&arming, armed), &parents, cx));
             let mut fired = row.fired(armed, arming, table.index_of(slot, &row));
             fired.fuse.start = start.unwrap_or_default();

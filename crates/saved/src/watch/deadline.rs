@@ -4,7 +4,6 @@ use ferro_chain::{ChainView, GENESIS_TXID, Txid};
 
 use super::armed::{Armed, Arming, first_open};
 use super::parents::Parents;
-use crate::ancestors::{find_tx, pooled_tx};
 use crate::context::Context;
 use crate::reached::Reached;
 use crate::record::CountStart;
@@ -24,8 +23,7 @@ pub(super) fn count_start(
     }
     let closes_channel = |txid: &Txid| {
         armed.funding.is_some_and(|funding| {
-            let parent = (pooled_tx(cx.pool, txid).or_else(|| find_tx(&present.kept_out, txid)))
-                .or_else(|| chain.confirmed_tx(txid, 0));
+            let parent = present.unconfirmed(txid, cx.pool).or_else(|| chain.confirmed_tx(txid, 0));
             parent.is_some_and(|tx| tx.outpoints().any(|coin| coin == funding))
         })
     };

@@ -86,7 +86,7 @@ fn fire_if_due(
 ) -> Option<Standing> {
     let armed = row.item.armed()?;
     let arming = armed.open().ok()?;
-    let parents = Parents::of(&arming, reconciler, cx).ok()?;
+    let parents = Parents::of((&arming, armed), reconciler, cx).ok()?.tried(cx);
     if !parents.missing.is_empty()
         || parents.is_unjudged
         || arming.lock(&*Reached::of(cx.chain)).is_some()

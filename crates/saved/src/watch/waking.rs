@@ -157,7 +157,7 @@ impl Waking {
         let is_buried = noted_block(slot, &row, &reconciler.records.store)
             .filter(|block| block.height > 0 && block.is_in(cx.chain))
             .is_some_and(|block| self.buried_at(block) <= cx.agreed_height)
-            && !Parents::of(&arming, reconciler, cx).ok()?.missing.is_empty();
+            && !Parents::of((&arming, armed), reconciler, cx).ok()?.missing.is_empty();
         let fired = row.fired(armed, arming, table.index_of(slot, &row));
         let ending = match fired.standing(reconciler, cx).ok()? {
             _ if is_buried => Some(Ending::Buried),
@@ -187,6 +187,10 @@ impl Waking {
         let reached = Reached::of(cx.chain);
         let chain = &*reached;
         let is_awaiting = armed.lacks_awaited_parent(cx.pool, chain);
+        // No block would tell of a parent that has only passed for missing.
+        if is_awaiting && cx.chain.has_damaged_coins() {
+            return Err(StorageError::Failed("the coins cannot be read".into()));
+        }
         // Nearly every row ends here, before its transactions are hashed.
         if is_awaiting
             && armed.memo.claim.is_none()
@@ -201,7 +205,7 @@ impl Waking {
         }
         self.mark_if_public((slot, &row), &arming, parts, cx)?;
         let mut fired = row.fired(armed, arming.clone(), parts.table.index_of(slot, &row));
-        let parents = Parents::of(&arming, parts.reconciler, cx)?;
+        let parents = Parents::of((&arming, armed), parts.reconciler, cx)?.tried(cx);
         // Nothing would tell when only its fee begins to keep a saved parent out.
         let is_awaiting = is_awaiting
             && armed.awaited.iter().any(|txid| parents.has_no_trace_of(txid, parts.reconciler));

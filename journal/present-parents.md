@@ -1,0 +1,37 @@
+# When an armed record's parent is present
+
+## The problem
+
+A justice may have to pay for a parent that this pool has evicted. But a claim that goes out too soon shows its preimage, and may outbid the commitment that would have confirmed.
+The node guessed which was which from the state of the record that held the parent. Four bugs came of that:
+
+| The guess | What it got wrong |
+|---|---|
+| A record beside a rival is only kept out. | [The parent was locked for 1,000 blocks](bugs/locked-parent-fires-anothers-armed-claim.md), and the rival was its sibling's. |
+| A record under the floor was not replaced. | [The pool had a rival all the same](bugs/armed-claim-fires-beside-its-parents-rival.md). |
+| A remainder needs a child if the spent member is under the minimum. | [Another member was](bugs/cheap-member-hides-a-saved-parent.md). |
+| Only a saved parent can come back. | [A pooled one was evicted](bugs/justice-sleeps-once-its-pooled-fee-coin-is-evicted.md), and nobody had it. |
+
+## The rule
+
+The node asks about the parent itself, with its unconfirmed ancestors. It is present if it is known to be valid on this tip, meets no pooled rival, and a dry run finds that it lacks only fee.
+
+A call needs less, since the pool judges it afterwards. It may bring any saved parent that is valid, and also one under the floor that has beaten a rival at the builders which this pool still holds. So that one test of a record's state stays, for calls and reads.
+
+## Options for a parent that is only pooled
+
+| Option | Outcome |
+|---|---|
+| Refuse the arming | A justice would go unarmed for a parent that nearly always confirms. |
+| Save the parent as a payment | It is a second write before the reply, and payments are the first that a quota refuses. Rejected on paper. |
+| Keep it in the row | Chosen. It lies among the row's earlier witnesses, so the format is unchanged, and the owner is charged for it. |
+
+The row keeps no transaction that spends its `funding`, which is the partner's to send. Nor does it keep a parent that its own wallet has saved, or an abandonment would not end that.
+
+Our first version lost the kept parent at a repeat: the pool no longer had it, so the repeat awaited it, and the row slept.
+
+## Cost
+
+By reasoning, one dry run for each absent parent when a row is checked, and up to a cluster's bytes in a row with an unconfirmed fee coin.
+A parent that has fired, is under the floor and has signatures that no job has verified yet is missing until the next block.
+A fee coin's parent that was not in this node's pool at the arming must still be pooled or saved when the record fires.
