@@ -99,7 +99,7 @@ fn salvage(config: &Config) -> anyhow::Result<()> {
     salvaged.damage.iter().for_each(|line| println!("- {line}"));
     println!(
         "Kept {} intact records and notes. The old files now end in .damaged, and can be deleted.\n\
-         Start the node. Then restore a backup, or have the wallets submit again and call `markcomplete`.",
+         Start the node. Then restore a backup, have wallets repeat the calls since, and call `markcomplete`.",
         salvaged.kept
     );
     Ok(())

@@ -47,6 +47,21 @@ impl Lineage {
         self.runs.iter().map(|&(run, index)| (run, reach(index))).collect()
     }
 
+    /// Whether such a state has what `run` had committed by `index`. `None` until it is told what a snapshot skipped.
+    pub fn includes(&self, (run, index): (u64, u64), applied: u64) -> Option<bool> {
+        let known = self.at(applied).into_iter().find(|known| known.0 == run);
+        // A full list has dropped its oldest runs.
+        let may_have_dropped = self.runs.len() >= MAX_RUNS && index <= applied;
+        (!self.runs.contains(&FORGOTTEN))
+            .then(|| known.map_or(may_have_dropped, |known| known.1 >= index))
+    }
+
+    /// The last of [those](Self::at), if a leader has named it.
+    pub fn latest(&self, applied: u64) -> Option<(u64, u64)> {
+        let (run, index) = *self.runs.last()?;
+        (run != UNNAMED).then_some((run, index.min(applied)))
+    }
+
     /// The context of an entry by which `run` goes on from these runs, and from those that were `restored`.
     pub fn naming(&self, run: u64, restored: &[(u64, u64)]) -> Vec<u8> {
         let restored = &restored[restored.len().saturating_sub(MAX_RUNS)..];

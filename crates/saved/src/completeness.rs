@@ -57,8 +57,8 @@ impl fmt::Display for Incomplete {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "This node may have lost saved packages, since its store was found {}. Restore a backup, or \
-             submit them again and call `markcomplete`",
+            "This node may have lost saved packages, since its store was found {}. Restore a backup, have \
+             wallets repeat the calls since, and call its `markcomplete`",
             self.loss.as_str()
         )
     }

@@ -550,6 +550,12 @@ impl Saved {
         self.reconciler.incomplete
     }
 
+    /// Sets the mark of a member whose whole group has lost entries. Any of its records may be out of date.
+    pub fn accuse(&mut self, loss: Loss) {
+        let mark = self.reconciler.incomplete.insert(Incomplete { loss, position: u64::MAX });
+        tracing::error!("{mark}");
+    }
+
     /// Clears the mark, and returns whether there was one.
     pub fn mark_complete(&mut self) -> bool {
         let Reconciler { incomplete, ladders, work_queue, .. } = &mut self.reconciler;

@@ -2,7 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use ferro_node::{Call, GroupStatus, Lead, Node, Timeline, Timestamp, restored_run};
+use ferro_node::{Call, GroupStatus, Lead, Node, Timeline, Timestamp};
 use ferro_wire::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -120,16 +120,6 @@ impl Origin {
         self.reaches().any(|reach| reach.run == run)
     }
 
-    /// The names by which a group knows whose loss this copy makes good.
-    fn owners(&self) -> Vec<Reach> {
-        let store = faster_hex::hex_decode_vec(self.id.as_bytes()).ok();
-        let members = self.members.iter().map(|member| &member.0[..]);
-        let ids = members.chain(store.as_deref().filter(|_| self.members.is_empty()));
-        ids.filter(|_| self.complete)
-            .map(|id| Reach { run: restored_run(id), position: 0 })
-            .collect()
-    }
-
     /// Its `runs`, if it names any.
     pub(super) fn reaches(&self) -> impl Iterator<Item = Reach> {
         let unnamed = self.runs.is_empty().then(|| Reach::unnamed(self.position));
@@ -159,7 +149,6 @@ impl Restored {
         let last = copy.reaches().last().filter(is_named).map(|it| Reach { position: 0, ..it });
         let mut runs = if id == copy.id { copy.reaches().collect() } else { Vec::from_iter(last) };
         if group.is_some() {
-            runs.extend(copy.owners().into_iter().filter(|_| id != copy.id));
             if id != copy.id
                 && members == copy.members
                 && let Some(last) = copy.runs.last().copied().filter(is_named)

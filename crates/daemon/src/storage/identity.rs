@@ -4,13 +4,13 @@ use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use ferro_node::{Incomplete, Loss, StoreId};
+use ferro_node::{GroupReach, Incomplete, Loss, StoreId};
 use ferro_store::{DataDir, Note, SavedReader};
 use ferro_wire::{Reader, WireError, Writer};
 
-use super::Fact;
 use super::ceiling::Ceiling;
 use super::runs::Runs;
+use super::store_witness::{StoreWitness, Testimony};
 
 const FILE: &str = "store";
 /// Has the id once more, and is never changed. With a new id, the node's own backups would be another store's.
@@ -28,7 +28,11 @@ pub(crate) struct Identity {
     losses: AtomicU64,
     pub runs: Runs,
     pub ceiling: Arc<Ceiling>,
-    had_records: Option<Fact>,
+    witness: StoreWitness,
+    /// Never locked while the disk is used.
+    witnessed: Mutex<Witnessed>,
+    /// The position that the file had at the start.
+    found_at: u64,
 }
 
 #[derive(Debug)]
@@ -36,6 +40,17 @@ struct State {
     facts: Facts,
     /// The file, once it is known to be there whole.
     note: Option<Note>,
+    /// Whether the disk has refused to sync the last change. The witness must not fall before a mark is there.
+    is_unsynced: bool,
+}
+
+/// What the witness follows.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Witnessed {
+    /// Nothing yet: the directory may still be refused, or the member has not caught up.
+    Nothing,
+    Store,
+    Group(GroupReach),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -50,29 +65,79 @@ impl Identity {
     /// Reads the file. If that is damaged or has gone, it may have held a mark.
     pub fn load(
         dir: Arc<DataDir>,
-        had_records: Option<Fact>,
+        witness: StoreWitness,
         ceiling: Arc<Ceiling>,
     ) -> io::Result<Self> {
-        let state = match dir.try_recall(FILE)?.and_then(|bytes| Facts::decode(&bytes).ok()) {
-            Some(facts) => State { facts, note: dir.open_note(FILE).ok() },
+        let (facts, note) = match dir.try_recall(FILE)?.and_then(|it| Facts::decode(&it).ok()) {
+            Some(facts) => (facts, dir.open_note(FILE).ok()),
             None => {
-                let witnessed = had_records.as_ref().and_then(Fact::bytes);
-                let former_id = || witnessed.clone()?.try_into().ok().map(StoreId);
-                let id = recall_id(&dir).or_else(former_id).map_or_else(draw_id, Ok)?;
+                // A member's empty directory is no loss unless the others lack its records too.
+                let seen = witness.found.filter(|seen| !matches!(seen, Testimony::Member(_)));
+                let id = recall_id(&dir).or_else(|| seen?.store_id()).map_or_else(draw_id, Ok)?;
                 let exists = |name| dir.path().join(name).try_exists().unwrap_or(true);
                 let damage = (exists(FILE) || exists(ID_FILE)).then_some(Loss::Damaged);
-                let incomplete = damage.or(witnessed.and(Some(Loss::Missing))).map(mark);
-                State { facts: Facts { id, log: None, incomplete }, note: None }
+                let incomplete = damage.or(seen.and(Some(Loss::Missing))).map(mark);
+                (Facts { id, log: None, incomplete }, None)
             }
         };
-        let runs = Runs::new(dir.clone());
-        Ok(Self { runs, ceiling, dir, state: Mutex::new(state), losses: 0.into(), had_records })
+        Ok(Self {
+            runs: Runs::new(dir.clone()),
+            ceiling,
+            dir,
+            state: State { facts, note, is_unsynced: false }.into(),
+            losses: 0.into(),
+            witness,
+            witnessed: Witnessed::Nothing.into(),
+            found_at: facts.log.map_or(0, |(_, reached)| reached),
+        })
     }
 
-    /// From now on, to lose the whole directory is to lose records. Call it before one is acknowledged.
-    pub fn note_records(&self) {
-        if let Some(fact) = &self.had_records {
-            fact.note(|| self.id().0);
+    /// Sets the mark if the bound `store` lacks what the witness has seen of it. Returns what only a member can judge.
+    pub fn hear_witness(&self, store: &SavedReader, is_member: bool) -> Option<GroupReach> {
+        let position = store.position();
+        let is_old = match self.witness.found {
+            Some(Testimony::Member(seen)) if is_member => return Some(seen),
+            Some(Testimony::Member(_)) => true,
+            Some(Testimony::Lone(id, seen)) => {
+                id != self.id() || self.runs.lacks(seen, position.max(self.found_at))
+            }
+            Some(Testimony::Vague(_)) | None => false,
+        };
+        // A mark that it already has may be as old as the directory, and so doubt too little.
+        let is_marked = self.incomplete().is_some_and(|mark| mark.position >= position);
+        if is_old && !is_marked {
+            self.mark(Loss::Replaced);
+            self.bind(store);
+        }
+        None
+    }
+
+    /// Has the witness follow a lone node's store from now on.
+    pub fn witness_store(&self) {
+        *self.witnessed() = Witnessed::Store;
+        self.tell_witness(true);
+    }
+
+    /// Has it follow a member's group. Returns whether that is news which must not wait for the store's next write.
+    pub fn witness_group(&self, reach: GroupReach) -> bool {
+        let before = std::mem::replace(&mut *self.witnessed(), Witnessed::Group(reach));
+        !matches!(before, Witnessed::Group(old) if old.id == reach.id && old.is_accusation() == reach.is_accusation())
+    }
+
+    /// Brings the witness up to date.
+    pub fn tell_witness(&self, syncs: bool) {
+        let state = self.state();
+        let witnessed = *self.witnessed();
+        match (witnessed, state.facts.log) {
+            (Witnessed::Store, Some((_, position))) if !state.is_unsynced => {
+                self.witness.write(Testimony::Lone(state.facts.id, self.runs.written_at(position)))
+            }
+            (Witnessed::Group(reach), _) => self.witness.write(Testimony::Member(reach)),
+            _ => return,
+        }
+        drop(state);
+        if syncs {
+            self.witness.sync();
         }
     }
 
@@ -138,9 +203,15 @@ impl Identity {
             && std::mem::replace(reached, position) != position
         {
             // If the disk is failing, the log says so.
-            _ = state.write(&self.dir);
+            _ = if state.is_unsynced {
+                state.sync(&self.dir)
+            } else {
+                state.write(&self.dir).map(drop)
+            };
             self.runs.note_progress();
         }
+        drop(state);
+        self.tell_witness(false);
     }
 
     /// The work of clearing the mark, which leaves it if that fails or another loss has been found meanwhile.
@@ -154,17 +225,27 @@ impl Identity {
                 return Err(io::Error::other("more records have just been lost"));
             }
             let mark = state.facts.incomplete.take();
-            let written = state.write(&identity.dir).and_then(Note::sync);
-            written.inspect_err(|_| state.facts.incomplete = mark)
+            state.sync(&identity.dir).inspect_err(|_| state.facts.incomplete = mark)?;
+            let mut witnessed = identity.witnessed();
+            if matches!(*witnessed, Witnessed::Group(reach) if reach.is_accusation()) {
+                *witnessed = Witnessed::Group(GroupReach::NOTHING);
+            }
+            drop((state, witnessed));
+            identity.tell_witness(true);
+            Ok(())
         }
     }
 
     fn change_durably(&self, change: impl FnOnce(&mut Facts)) {
         let mut state = self.state();
         change(&mut state.facts);
-        if let Err(error) = state.write(&self.dir).and_then(Note::sync) {
+        if let Err(error) = state.sync(&self.dir) {
             tracing::warn!(%error, "cannot note whether the saved packages are complete");
         }
+    }
+
+    fn witnessed(&self) -> MutexGuard<'_, Witnessed> {
+        self.witnessed.lock().expect("a panic ends the process")
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -188,6 +269,12 @@ fn mark(loss: Loss) -> Incomplete {
 }
 
 impl State {
+    fn sync(&mut self, dir: &DataDir) -> io::Result<()> {
+        let synced = self.write(dir).and_then(Note::sync);
+        self.is_unsynced = synced.is_err();
+        synced
+    }
+
     fn write(&mut self, dir: &DataDir) -> io::Result<&Note> {
         let bytes = self.facts.encode();
         match &mut self.note {

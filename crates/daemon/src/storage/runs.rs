@@ -5,7 +5,7 @@
 //! The directory notes how far it includes each run. A loss voids that, and a restore makes it good.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ferro_store::DataDir;
@@ -50,8 +50,12 @@ pub(crate) struct Runs {
     dir: Mutex<Arc<DataDir>>,
     /// Oldest first, and ending with this run as it began. Never locked while the disk is used.
     known: Mutex<Vec<Reach>>,
+    /// What the file had at the start.
+    found: Vec<Reach>,
     /// Whether the disk has refused the file since this run began.
     is_unwritten: AtomicBool,
+    /// The file's last run, to which the next start will credit all that the store has.
+    last_written: AtomicU64,
 }
 
 impl Runs {
@@ -65,7 +69,9 @@ impl Runs {
             let is_damaged = dir.path().join(FILE).try_exists().unwrap_or(true);
             is_damaged.then_some(Reach::FORGOTTEN).into_iter().chain([Reach::unnamed(0)]).collect()
         });
-        Self { dir: dir.into(), known: known.into(), is_unwritten: false.into() }
+        let last_written = known.last().map_or(0, |last| last.run).into();
+        let (dir, found) = (dir.into(), known.clone());
+        Self { dir, known: known.into(), found, is_unwritten: false.into(), last_written }
     }
 
     /// Begins a run on a store that is at `position`, and that is incomplete if it has `lost_at`.
@@ -116,6 +122,20 @@ impl Runs {
         known
     }
 
+    /// What a start will find included, if the store is still at `position` or beyond.
+    pub(super) fn written_at(&self, position: u64) -> Reach {
+        Reach { run: self.last_written.load(Relaxed), position }
+    }
+
+    /// Whether the directory, as it was found at `position`, lacks some of what was `seen`.
+    pub(super) fn lacks(&self, seen: Reach, position: u64) -> bool {
+        let (last, earlier) = self.found.split_last().expect("there is always one");
+        // Without the file, only the position can tell.
+        let is_of_last = last.run == seen.run || last.run == Reach::unnamed(0).run;
+        let includes = |own: &Reach| own.run == seen.run && own.position >= seen.position;
+        !(is_of_last && position >= seen.position || earlier.iter().any(includes))
+    }
+
     /// The store has been given every record of a copy that included these.
     pub(crate) fn note_restored(&self, included: &[Reach]) -> io::Result<()> {
         for reach in included.iter().rev().take(MAX_RUNS).filter(|reach| !reach.is_lost()) {
@@ -132,12 +152,13 @@ impl Runs {
         let (dir, mut known) = (self.dir.lock().expect("a panic ends the process"), self.known());
         let surplus = known.len().saturating_sub(MAX_RUNS);
         known.drain(..surplus);
-        let json = serde_json::to_vec(&*known)?;
+        let (json, last) = (serde_json::to_vec(&*known)?, known.last().map_or(0, |last| last.run));
         drop(known);
-        match dir.recall(FILE) {
-            Some(written) if written == json => Ok(()),
-            _ => dir.remember(FILE, &json),
+        if dir.recall(FILE).is_none_or(|written| written != json) {
+            dir.remember(FILE, &json)?;
         }
+        self.last_written.store(last, Relaxed);
+        Ok(())
     }
 
     fn known(&self) -> MutexGuard<'_, Vec<Reach>> {

@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use super::ceiling::Ceiling;
+use super::store_witness::StoreWitness;
 
 /// The facts about one key on one network.
 #[derive(Debug)]
 pub(crate) struct Witness {
-    /// It has saved something as a lone node. This holds the id of its store.
-    pub records: Fact,
+    pub store: StoreWitness,
     /// It is a builder's, and the chain has begun. This holds a [`HeightNote`].
     pub blocks: Fact,
     pub ceiling: Ceiling,
@@ -45,7 +45,8 @@ impl Witness {
             Fact { bytes: bytes.into(), has_warned: false.into(), path }
         };
         let ceiling = Ceiling::at(path("ceiling"));
-        Self { records: fact("had-records"), blocks: fact("had-blocks"), ceiling }
+        let store = StoreWitness::at(path("witness"), fact("had-records").bytes());
+        Self { store, blocks: fact("had-blocks"), ceiling }
     }
 }
 
@@ -73,11 +74,6 @@ impl Fact {
                 "cannot write beside the key, so an emptied data directory could pass for a new one"
             ),
         }
-    }
-
-    /// It no longer holds.
-    pub fn forget(&self) {
-        _ = fs::remove_file(&self.path);
     }
 
     fn overwrite(&self, bytes: &[u8]) -> io::Result<()> {

@@ -64,7 +64,7 @@ impl Head {
                 Ok(Verdict::Import)
             }
             Some(own) if target.has_had_only_older_than(own) => Ok(Verdict::Import),
-            // It may be the node's own, but cannot show that, so it completes nothing.
+            // It may be the node's own, but cannot show that.
             None if !target.complete => Ok(Verdict::Import),
             _ if is_empty => Ok(Verdict::Import),
             _ => bail!(

@@ -10,16 +10,12 @@ use ferro_daemon::rpc::{Origin, Raise};
 use ferro_rpc::client::Client;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use serde_json::{Value, json};
-use tokio::time::sleep;
+use serde_json::json;
 
 use super::lines::{Line, lines_of};
 use super::origin::{Head, Verdict};
-use super::transfer::{DIGITS_PER_BATCH, Failures, RETRY_PAUSE, call_each, import};
+use super::transfer::{DIGITS_PER_BATCH, Failures, call_each, import};
 use super::{list, order, progress};
-
-/// Each member must have the restore on its disk, and say so, before its group is complete.
-const COMPLETION_POLLS: usize = 15;
 
 /// The records that a restore has yet to send, and what became of the others.
 #[derive(Default)]
@@ -78,7 +74,7 @@ pub async fn run(
     let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
     // What has been lost meanwhile may be some of these.
-    let now = list::<Target>(client, options.clone()).await?.store;
+    let now = list::<Target>(client, options).await?.store;
     let own = head.own_of(&store).filter(|_| store.runs.is_empty() || now.includes(&store));
     let other = head.store.clone().filter(|other| other.id != store.id);
     if let Some(origin) = own.cloned().or(other) {
@@ -88,29 +84,11 @@ pub async fn run(
     if merges && !is_empty {
         summary += ". Some that were bumped or abandoned since the backup may be back";
     }
-    let is_complete = match &now.members[..] {
-        _ if now.complete => true,
-        [] => {
-            own.is_some_and(|own| own.complete)
-                && client.call::<()>("markcomplete", ()).await.is_ok()
-        }
-        // That note completes the members. `markcomplete` would also give up on a silent one's commits.
-        _ => becomes_complete(client, options).await?,
-    };
-    if !is_complete {
-        summary += ". The node may still lack records: once it has all, call its `markcomplete`";
+    // No backup shows that nothing was saved after it.
+    if !now.complete {
+        summary += ". The node may still lack later calls: once wallets have repeated those, call its `markcomplete`";
     }
     Ok(summary)
-}
-
-async fn becomes_complete(client: &Client, options: Value) -> anyhow::Result<bool> {
-    for _ in 0..COMPLETION_POLLS {
-        if list::<Target>(client, options.clone()).await?.store.complete {
-            return Ok(true);
-        }
-        sleep(RETRY_PAUSE).await;
-    }
-    Ok(false)
 }
 
 async fn import_all(

@@ -20,7 +20,7 @@ const BATCHES_IN_FLIGHT: usize = 4;
 /// How long a backup or a restore waits for a node that is not ready. A stall of a second causes that.
 const READINESS_PATIENCE: Duration = Duration::from_secs(20);
 /// Between two tries of one call.
-pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The records that could not be moved.
 #[derive(Debug, Default)]

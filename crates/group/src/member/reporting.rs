@@ -9,7 +9,7 @@ use super::Member;
 use crate::fitness::Merit;
 use crate::log::Position;
 use crate::message::Report;
-use crate::{Fitness, GroupRole, GroupStatus, GroupTrouble, MemberStatus};
+use crate::{Fitness, GroupId, GroupRole, GroupStatus, GroupTrouble, MemberStatus};
 
 /// An election is no trouble, unless it takes this long.
 const LEADERLESS_ALLOWED: Duration = Duration::from_secs(1);
@@ -23,6 +23,21 @@ impl Member {
     /// The name of each leader's run, and the index up to which the state includes it. The latest is last.
     pub fn runs(&self) -> Vec<(u64, u64)> {
         self.log().lineage.at(self.state.applied)
+    }
+
+    /// The last of those, if it has a name.
+    pub fn latest_run(&self) -> Option<(u64, u64)> {
+        self.log().lineage.latest(self.state.applied)
+    }
+
+    /// Whether the state has what `run` had committed by `index`. `None` just after a refill.
+    pub fn includes(&self, run: u64, index: u64) -> Option<bool> {
+        self.log().lineage.includes((run, index), self.state.applied)
+    }
+
+    /// The same on all members, once each knows it.
+    pub fn group_id(&self) -> Option<GroupId> {
+        self.log().header.group
     }
 
     /// Whether member `id` is this one, or has spoken lately.
@@ -63,7 +78,7 @@ impl Member {
             .iter()
             .filter(|other| other.answer.is_none() && role == GroupRole::Recovering);
         GroupStatus {
-            id: self.log().header.group,
+            id: self.group_id(),
             role,
             term: self.term(),
             leader: self.leader(),

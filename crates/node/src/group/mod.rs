@@ -1,5 +1,6 @@
 //! This node as a member of a group: the shared log, wired to the links, the disk and the saved packages.
 
+mod accusation;
 mod barriers;
 mod channel;
 mod leaps;
@@ -16,10 +17,11 @@ use ferro_saved::Saved;
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, NodeId};
 use rand::Rng;
 
+use self::accusation::Accusation;
+pub use self::accusation::GroupReach;
 use self::barriers::Barriers;
 use self::leaps::Leaps;
 use self::links::MemberLinks;
-use crate::restored::restored_run;
 use crate::{CallId, Output, StorageError};
 
 /// After a failed read, a member leaves the lead to any sound one for this long.
@@ -48,7 +50,7 @@ pub(crate) struct Group {
     distrusted_until: Moment,
     /// Whether the log has had all of this member's own records, and so has whatever its store has lost.
     has_handed_in: bool,
-    me: NodeId,
+    accusation: Accusation,
     /// What an incomplete store had applied when it caught up.
     whole_at: Option<u64>,
 }
@@ -75,7 +77,7 @@ impl Group {
             has_offered: false,
             distrusted_until: now,
             has_handed_in: false,
-            me: me.id,
+            accusation: Accusation::None,
             whole_at: None,
         })
     }
@@ -197,17 +199,39 @@ impl Group {
         self.has_backlog = !may_feed;
         let event = may_feed.then(|| self.member.poll_event())?;
         saved.set_applied_era(self.member.applied_era());
+        if matches!(event, Some(Event::Diverged(_))) {
+            self.accusation.handle_divergence(saved.applied().index);
+        }
+        if let Some(loss) = self.accusation.review(&self.member) {
+            saved.accuse(loss);
+            self.member.set_unlogged(true);
+        }
         event
+    }
+
+    /// Takes what the key's witness has seen of its group.
+    pub(crate) fn set_witnessed(&mut self, seen: GroupReach) {
+        self.accusation = Accusation::of(seen);
+    }
+
+    /// What that witness is to say now.
+    pub(crate) fn testimony(&self) -> Option<GroupReach> {
+        self.accusation.testimony(&self.member)
+    }
+
+    /// Takes the operator's word that nothing more will come of what the log lacks.
+    pub(crate) fn write_off_losses(&mut self) {
+        self.member.write_off_left_out();
+        if self.accusation.is_made() {
+            self.accusation = Accusation::None;
+        }
     }
 
     /// A member whose store was incomplete has started from nothing, so it is whole once it has caught up.
     pub(crate) fn has_completed(&mut self, saved: &Saved) -> bool {
-        let is_restored = || {
-            let names = [&self.me.0[..], &saved.store_id().0].map(restored_run);
-            self.member.runs().iter().any(|(run, _)| names.contains(run))
-        };
         saved.incomplete().is_some()
-            && (self.has_handed_in || is_restored())
+            && self.has_handed_in
+            && matches!(self.accusation, Accusation::None)
             && self.member.is_caught_up()
             && *self.whole_at.get_or_insert(saved.applied().index) <= saved.applied_on_disk()
     }
@@ -222,7 +246,10 @@ impl Group {
     ) {
         self.has_handed_in |= !self.member.has_unlogged();
         let has_lost_own = saved.incomplete().is_some() && !self.has_handed_in;
-        self.member.set_unlogged(saved.has_unlogged() || has_lost_own);
+        // A new log is not complete before each member has heard its witness, and nor is one that was accused.
+        let is_accused =
+            self.accusation.is_made() || self.accusation.is_pending() && self.member.has_unlogged();
+        self.member.set_unlogged(saved.has_unlogged() || has_lost_own || is_accused);
         while let Some(output) = self.member.poll_output() {
             match output {
                 ferro_group::Output::Send(to, message) => self.links.send(to, message, outbox),

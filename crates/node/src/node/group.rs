@@ -5,7 +5,7 @@ use ferro_relay::CloseReason;
 use ferro_saved::Saved;
 use ferro_wire::{LinkId, Message, Moment};
 
-use crate::{CallId, Disk, DiskError, Node, Reply, SavedReply};
+use crate::{CallId, Disk, DiskError, GroupReach, Node, Reply, SavedReply};
 
 impl Disk {
     /// Fails if this is the disk of a group's member. Call it before a node starts without a group.
@@ -33,6 +33,16 @@ impl Node {
     /// Each run of its group's leaders, and the index up to which this member includes that. The latest is last.
     pub fn group_runs(&self) -> Vec<(u64, u64)> {
         self.group.as_ref().map(|group| group.member.runs()).unwrap_or_default()
+    }
+
+    /// Tells a member how far its group had got, by a witness outside its data directory.
+    pub fn set_witnessed(&mut self, seen: GroupReach) {
+        self.group.iter_mut().for_each(|group| group.set_witnessed(seen));
+    }
+
+    /// What that witness is to say now, if this is a member and knows.
+    pub fn testimony(&self) -> Option<GroupReach> {
+        self.group.as_ref()?.testimony()
     }
 
     /// Whether a link carries the group's log.

@@ -17,6 +17,7 @@ mod spends;
 mod ungrouped;
 mod unreached;
 mod upgrade;
+mod witness;
 
 use ferro_chain::Tx;
 use ferro_rpc::client::{CallError, RpcError};
