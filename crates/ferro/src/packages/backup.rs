@@ -60,7 +60,8 @@ pub async fn run(client: &Client, path: &Path) -> anyhow::Result<String> {
     keep_if_needed(&draft_path, &store)?;
     let mut draft = PartialFile::create(&draft_path, store)?;
     draft.add_pages(first, client).await?;
-    draft.write_line(&json!({"entries": draft.entries}).to_string())?;
+    // A restore must not take a draft that lacks some for all that the node had.
+    draft.write_line(&json!({"entries": draft.entries + draft.failures.count}).to_string())?;
     let PartialFile { out, entries, failures, .. } = draft;
     out.into_inner()?.sync_all()?;
     ensure!(failures.count == 0, "{failures}. The other {entries} are in {}", draft_path.display());

@@ -63,7 +63,8 @@ pub async fn run(
         };
         return Ok(format!(
             "Restored nothing: the node has had every record of this backup, so those that it lacks have ended \
-             since{caveat}"
+             since{caveat}{}",
+            advice(&store)
         ));
     }
     let backup = head.store.clone().unwrap_or_default();
@@ -84,11 +85,17 @@ pub async fn run(
     if merges && !is_empty {
         summary += ". Some that were bumped or abandoned since the backup may be back";
     }
-    // No backup shows that nothing was saved after it.
-    if !now.complete {
-        summary += ". The node may still lack later calls: once wallets have repeated those, call its `markcomplete`";
+    Ok(summary + advice(&now))
+}
+
+/// No restore makes a store complete, since no backup shows that nothing was saved after it.
+fn advice(store: &Origin) -> &'static str {
+    match store.complete {
+        true => "",
+        false => {
+            ". The node may still lack later calls: once wallets have repeated those, call its `markcomplete`"
+        }
     }
-    Ok(summary)
 }
 
 async fn import_all(
