@@ -8,15 +8,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-775 of 917 are fixed, and 10 are physical limits.
+782 of 917 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves. ([Details](abandonarmed-and-a-kill-lose-a-fired-justice.md))
 - A lone node's backup that begins just as a call is written can claim that call without having it. Once it is restored, a later backup with no further call is skipped, so restore the newest first. ([Details](backup-claims-a-write-that-it-lacks.md))
-- If a backup fails on some of its records, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`. ([Details](failed-backup-passes-for-whole.md))
 - If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves. ([Details](new-leader-disarms-a-fired-justice.md))
-- An old copy of the whole data directory passes for complete, and fires its old states. ([Details](old-data-directory-passes-for-complete.md))
 - A child that is sent again after its remembered parent was forgotten counts as a new call, and can end later records. ([Details](repeat-without-its-remembered-parent-is-a-new-call.md))
 - After over 64 bumps, the first ladder ends the latest if it is sent again. ([Details](resent-ladder-ends-its-bump-after-64.md))
 - Between a loss and its restore, a package that is sent again can end a new arming for good. Arm again after the restore. ([Details](resent-package-ends-an-arming-before-the-restore.md))
@@ -46,13 +44,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
 - A damaged node can refuse a slot's latest state, and fire the older one at `markcomplete`. Abandon the older state first. ([Details](damaged-node-refuses-the-latest-state.md))
 - After a lone node's -20, the status and `abandonpackage` say -5, although a kill can still bring the package back. Save something else there before you rely on that answer. ([Details](denied-payment-in-doubt-comes-back.md))
-- A group whose data directories are all emptied says that it is healthy, and denies what it had saved. ([Details](emptied-group-passes-for-new.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
 - A full relay shows a saved payment's coin as unspent once only its child has been replaced. ([Details](full-relay-hides-a-payment-whose-child-lost.md))
 - A quiet gateway stays `ok` after its members were given certificates that it does not trust, and then fails at the first burst of calls. After a renewal, run `ferro gateway --check`. ([Details](gateway-is-ok-on-its-old-connections.md))
 - A gateway with accounts and only the members' wallet password is healthy, although every account's call gets -28. ([Details](gateway-is-ok-while-no-account-can-call.md))
-- Key files that were copied before the first payment hide a later loss of the disk. ([Details](key-files-from-the-install-hide-a-loss.md))
 - At a gateway, a delayed call can bring back a package's earlier deadline and label. ([Details](late-call-undoes-a-packages-deadline.md))
 - After a wipe, one account's watch makes `listspends` accept another's old cursor, and miss its spends. Watch everything again after a loss. ([Details](one-accounts-watch-validates-anothers-lost-cursor.md))
 - A relay that is paused while it starts, and waits for a silent builder, can answer from its old tip when it wakes. Restart a node that was suspended before it was ready. ([Details](pause-during-a-start-goes-unnoticed.md))
@@ -62,7 +58,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After a reorganization of three or more full blocks, `conflicted` can lack its rival and give the wrong height. ([Details](reorganization-of-full-blocks-hides-the-rival.md))
 - If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
-- Restoring an old backup marks a node complete, so it denies what it acknowledged later. Have wallets send everything again. ([Details](restore-of-an-older-backup-says-complete.md))
 - Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
 - `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
 - After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
@@ -138,8 +133,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A relay keeps an upstream that withholds everything and claims a high floor, so its pool trails by up to 3.5 s. ([Details](one-high-floor-excuses-a-withholding-upstream.md))
 - The plugin can send a child before its parent, so that it is refused. ([Details](plugin-reorders-broadcasts.md))
 - Gossip can split a package whose child outbids its conflicts only with a relative's fee, and builders then refuse that child. Let each child pay for its own conflicts. ([Details](relays-split-a-package.md))
-- If a lone node's restore is cut short at its last call, a second restore exits 0 with "Restored nothing", and the node stays incomplete. Add `--merge`, or call `markcomplete`. ([Details](repeated-restore-leaves-the-node-incomplete.md))
-- A restore through a gateway does not make its lone node complete. Call `markcomplete` at the node, as the restore says. ([Details](restore-through-a-gateway-leaves-a-lone-node-incomplete.md))
 - A kill between a climb and its write brings back the lower rung, until the ladder meets its rival again. ([Details](rung-is-lost-on-a-sound-disk.md))
 - Thousands of payments during a splice make the plugin's penalties and closes seconds late. ([Details](splice-makes-arming-quadratic.md))
 - If a server cannot read its renewed key, `sudo ferro status` says only that the certificate is not the one that the settings name. The log has the reason. ([Details](status-hides-why-a-renewal-is-refused.md))
@@ -174,7 +167,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
 | [electrum-hides-a-waiting-broadcast](electrum-hides-a-waiting-broadcast.md) | 1 | lost data, wrong answer | fixed |
 | [emptied-saved-goes-on-acknowledging](emptied-saved-goes-on-acknowledging.md) | 1 | lost data | fixed |
-| [failed-backup-passes-for-whole](failed-backup-passes-for-whole.md) | 1 | lost data | **open** |
+| [failed-backup-passes-for-whole](failed-backup-passes-for-whole.md) | 1 | lost data | fixed |
 | [failed-read-leaves-a-member-a-second-copy](failed-read-leaves-a-member-a-second-copy.md) | 1 | lost data, wrong answer | fixed |
 | [fast-node-outranks-a-new-stores-merge](fast-node-outranks-a-new-stores-merge.md) | 1 | lost data | fixed |
 | [first-restore-shuts-out-the-rest](first-restore-shuts-out-the-rest.md) | 1 | lost data | fixed |
@@ -196,7 +189,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
 | [new-leader-disarms-a-fired-justice](new-leader-disarms-a-fired-justice.md) | 1 | lost data, wrong answer | **open** |
 | [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | fixed |
-| [old-data-directory-passes-for-complete](old-data-directory-passes-for-complete.md) | 1 | lost data | **open** |
+| [old-data-directory-passes-for-complete](old-data-directory-passes-for-complete.md) | 1 | lost data | fixed |
 | [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | fixed |
 | [old-tombstone-ends-a-later-arming](old-tombstone-ends-a-later-arming.md) | 1 | lost data | fixed |
 | [one-damaged-record-costs-all](one-damaged-record-costs-all.md) | 1 | lost data | fixed |
@@ -502,7 +495,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
 | [early-close-frees-its-slot](early-close-frees-its-slot.md) | 2 | wrong answer | fixed |
 | [electrum-denies-a-broadcast-in-doubt](electrum-denies-a-broadcast-in-doubt.md) | 2 | wrong answer | fixed |
-| [emptied-group-passes-for-new](emptied-group-passes-for-new.md) | 2 | wrong answer | **open** |
+| [emptied-group-passes-for-new](emptied-group-passes-for-new.md) | 2 | wrong answer | fixed |
 | [estimate-paid-by-weight-is-refused](estimate-paid-by-weight-is-refused.md) | 2 | wrong answer | fixed |
 | [events-miss-a-change-of-tip](events-miss-a-change-of-tip.md) | 2 | wrong answer | fixed |
 | [first-refusal-skips-the-minimum](first-refusal-skips-the-minimum.md) | 2 | wrong answer | **open** |
@@ -535,7 +528,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [hearsay-is-forgotten](hearsay-is-forgotten.md) | 2 | wrong answer | fixed |
 | [hung-disk-is-healthy](hung-disk-is-healthy.md) | 2 | wrong answer | fixed |
 | [island-makes-a-status-sure](island-makes-a-status-sure.md) | 2 | wrong answer | fixed |
-| [key-files-from-the-install-hide-a-loss](key-files-from-the-install-hide-a-loss.md) | 2 | wrong answer | **open** |
+| [key-files-from-the-install-hide-a-loss](key-files-from-the-install-hide-a-loss.md) | 2 | wrong answer | fixed |
 | [known-bump-supersedes-nothing-in-a-restore](known-bump-supersedes-nothing-in-a-restore.md) | 2 | wrong answer | fixed |
 | [lack-of-descriptors-passes-for-damage](lack-of-descriptors-passes-for-damage.md) | 2 | wrong answer | fixed |
 | [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
@@ -582,7 +575,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [restarted-nodes-list-too-little](restarted-nodes-list-too-little.md) | 2 | wrong answer | fixed |
 | [restore-gives-up-on-a-silent-member](restore-gives-up-on-a-silent-member.md) | 2 | wrong answer | fixed |
 | [restore-leaves-a-carried-parent](restore-leaves-a-carried-parent.md) | 2 | wrong answer | **open** |
-| [restore-of-an-older-backup-says-complete](restore-of-an-older-backup-says-complete.md) | 2 | wrong answer | **open** |
+| [restore-of-an-older-backup-says-complete](restore-of-an-older-backup-says-complete.md) | 2 | wrong answer | fixed |
 | [restore-revives-an-abandoned-remainder](restore-revives-an-abandoned-remainder.md) | 2 | wrong answer | fixed |
 | [resumegroup-denies-commits](resumegroup-denies-commits.md) | 2 | wrong answer | fixed |
 | [retried-refusal-reorders-a-batch](retried-refusal-reorders-a-batch.md) | 2 | wrong answer | fixed |
@@ -1023,12 +1016,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [remounted-disk-has-no-reserve](remounted-disk-has-no-reserve.md) | 3 | broken promise | fixed |
 | [remounted-disk-saves-nothing](remounted-disk-saves-nothing.md) | 3 | broken promise | fixed |
 | [repeat-of-a-confirmed-package-loses-its-priority](repeat-of-a-confirmed-package-loses-its-priority.md) | 3 | broken promise | fixed |
-| [repeated-restore-leaves-the-node-incomplete](repeated-restore-leaves-the-node-incomplete.md) | 3 | broken promise | **open** |
+| [repeated-restore-leaves-the-node-incomplete](repeated-restore-leaves-the-node-incomplete.md) | 3 | broken promise | fixed |
 | [rescue-waits-behind-a-burst-of-payments](rescue-waits-behind-a-burst-of-payments.md) | 3 | broken promise | fixed |
 | [restart-forgets-rescues-for-a-rival-branch](restart-forgets-rescues-for-a-rival-branch.md) | 3 | broken promise | fixed |
 | [restarted-builder-forgets-a-carried-payment](restarted-builder-forgets-a-carried-payment.md) | 3 | broken promise | fixed |
 | [restore-leaves-a-resent-ladder-its-late-goal](restore-leaves-a-resent-ladder-its-late-goal.md) | 3 | broken promise | fixed |
-| [restore-through-a-gateway-leaves-a-lone-node-incomplete](restore-through-a-gateway-leaves-a-lone-node-incomplete.md) | 3 | broken promise | **open** |
+| [restore-through-a-gateway-leaves-a-lone-node-incomplete](restore-through-a-gateway-leaves-a-lone-node-incomplete.md) | 3 | broken promise | fixed |
 | [restored-group-refuses-its-next-backup](restored-group-refuses-its-next-backup.md) | 3 | broken promise | fixed |
 | [room-for-names-blocks-deletions](room-for-names-blocks-deletions.md) | 3 | broken promise | fixed |
 | [ruled-out-branch-hides-its-payments](ruled-out-branch-hides-its-payments.md) | 3 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # emptied-group-passes-for-new
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `a_group_whose_directories_are_all_emptied_knows_of_its_loss`
-- **Tests:** none
-
-## Known issue
-
-A group whose data directories are all emptied says that it is healthy, and denies what it had saved.
+- **Tests:** `a_group_notices_only_what_all_its_members_have_lost`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ All three members come back with empty data directories, as after a wrong mount 
 
 ## Cause
 
-A member deletes its `had-records` (daemon/src/start.rs), "since it asks the others", and here none knows. That is by reading. Keep a witness that the key's group has had entries, and let a group that begins an empty log with such a member be incomplete. f7429a71 does it too.
+A member deleted its `had-records`, since it asks the others. Here none of them knew.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The witness](../witness.md) of a member names its group. A member that catches up with another group marks itself incomplete, and so does not let the new log count as complete.
+
+## Cost
+
+After a recovery, each member needs `markcomplete`.

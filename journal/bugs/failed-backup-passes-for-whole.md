@@ -1,15 +1,11 @@
 # failed-backup-passes-for-whole
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of backups on a damaged disk
 - **Cases:** `restore_of_a_failed_backup_does_not_hide_the_whole_one`, `restore_of_a_backup_that_failed_on_a_sound_disk_loses_no_watch`
-- **Tests:** none
-
-## Known issue
-
-If a backup fails on some of its records, restoring its `FILE.new` makes the node skip the earlier, whole backup, which the next backup then overwrites. Restore the earlier file first, or with `--merge`.
+- **Tests:** `restore_of_a_failed_backup_does_not_hide_the_whole_one`
 
 ## How it showed
 
@@ -25,6 +21,10 @@ It breaks two promises: a restore after a loss takes everything, and a backup ov
 
 `run` in `crates/ferro/src/packages/backup.rs` writes the closing count before it looks at `failures`, and the first line has the store's position and `complete` from before the read. So nothing in the draft says that records are missing. The restore notes that position as had, and calls `markcomplete`. `Origin::includes` then holds for every earlier backup.
 
-## What would fix it
+## Fix
 
-To end such a draft without its count, or with the number of failures, so that its restore notes nothing. That was not tried.
+The closing count includes the records that could not be read. So the restore of a draft saves what it has, fails, and notes nothing.
+
+## Cost
+
+None. A draft that an earlier release has left still passes for whole.

@@ -1,15 +1,11 @@
 # key-files-from-the-install-hide-a-loss
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `key_files_that_were_copied_at_the_install_show_a_later_loss`
-- **Tests:** none
-
-## Known issue
-
-Key files that were copied before the first payment hide a later loss of the disk.
+- **Tests:** `the_files_from_before_any_call_show_a_loss_and_no_restore_makes_that_good`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An operator copies `node.key` and `node.key.*` once the node runs, as operating.
 
 ## Cause
 
-`had-records` is made only at the first write (daemon/src/storage/identity.rs). That is by reading. Write it at the first start. A node that has never saved anything then needs one `markcomplete` after a wipe.
+`had-records` was made only at the first write.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The witness](../witness.md) that replaces it is written at the first start.
+
+## Cost
+
+A node that has never saved anything needs one `markcomplete` after a wipe too.

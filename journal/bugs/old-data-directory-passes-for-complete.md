@@ -1,15 +1,11 @@
 # old-data-directory-passes-for-complete
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `an_old_copy_of_the_data_directory_is_noticed`, `old_copies_of_every_members_directory_are_noticed`
-- **Tests:** none
-
-## Known issue
-
-An old copy of the whole data directory passes for complete, and fires its old states.
+- **Tests:** `a_lone_node_notices_each_old_copy_of_its_directory_whatever_its_position`, `a_group_notices_only_what_all_its_members_have_lost`, `starts_that_cannot_be_written_down_accuse_nothing`, `an_old_copy_of_the_data_directory_is_noticed`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ The whole data directory is put back from an earlier copy, and the files beside 
 
 ## Cause
 
-The position that shows an old store is in `data/store`, and goes back with it (daemon/src/storage/identity.rs). `KEY.NETWORK.ceiling` is written before every acknowledgement and is above the store's highest stamp, but is only used to raise stamps. That is by reading. Put the log's position beside the key too, and mark the store if it is below that.
+The position that shows an old store was only in `data/store`, and went back with it.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[A witness beside the key](../witness.md) has the store's or the group's id, run and position. A directory or a log that lacks those is incomplete, and holds its closes.
+
+## Cost
+
+One more file, and one unsynced write of 41 bytes for each write of the store. A directory that is put back needs `markcomplete`, in a group at each member.

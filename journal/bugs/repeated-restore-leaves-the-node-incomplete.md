@@ -1,15 +1,11 @@
 # repeated-restore-leaves-the-node-incomplete
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of restores that are cut short at each of their requests
-- **Cases:** `repeat_of_a_restore_that_was_cut_short_completes_the_node`
-- **Tests:** none
-
-## Known issue
-
-If a lone node's restore is cut short at its last call, a second restore exits 0 with "Restored nothing", and the node stays incomplete. Add `--merge`, or call `markcomplete`.
+- **Cases:** `repeat_of_a_restore_says_how_to_complete_the_node`
+- **Tests:** `repeat_of_a_restore_says_how_to_complete_the_node`
 
 ## How it showed
 
@@ -18,3 +14,11 @@ The connection broke between a restore's last two requests. The restore was run 
 ## Cause
 
 `run` in `crates/ferro/src/packages/restore.rs` notes the backup as had, and then calls `markcomplete` separately. The repeat returns at `Verdict::Skip`, without a look at `complete`.
+
+## Fix
+
+[No restore completes a node](restore-of-an-older-backup-says-complete.md) any more, so there is no last call to lose. Every restore to an incomplete node, a skipped one too, says to call `markcomplete`.
+
+## Cost
+
+None beyond that rule's.

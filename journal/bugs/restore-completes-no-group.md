@@ -4,8 +4,8 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a comparison of the manual with that of 5c6418f6
-- **Cases:** `restore_completes_a_group_whose_members_have_all_lost_their_records`, `only_its_own_backup_completes_a_node_that_has_joined_a_group_since_its_loss`
-- **Tests:** `restore_completes_a_group_whose_members_have_all_lost_their_records`, `only_its_own_backup_completes_a_node_that_has_joined_a_group_since_its_loss`
+- **Cases:** `group_whose_members_have_all_lost_their_records_is_restored`, `only_markcomplete_completes_a_node_that_has_joined_a_group_since_its_loss`
+- **Tests:** `group_whose_members_have_all_lost_their_records_is_restored`, `only_markcomplete_completes_a_node_that_has_joined_a_group_since_its_loss`
 
 ## How it showed
 
@@ -17,10 +17,8 @@ All three members lost `saved/` and `group/`, and formed a group anew. Each was 
 
 ## Fix
 
-A restore needs no sure read. A group's backup names its members, and the log notes whose whole backup it has taken. A member that finds its own key or store there is complete once it has caught up.
-
-A group that was resumed without a member still waits for that one, since no backup can have its later commits.
+A restore needs no sure read. Each member then needs `markcomplete`, since [no backup shows that nothing came after it](restore-of-an-older-backup-says-complete.md). At first the log noted whose whole backup it had taken, and that completed its members.
 
 ## Cost
 
-The first line of a backup is longer. One that an earlier release took of a group names no members, so each then needs `markcomplete`.
+None.

@@ -1,15 +1,11 @@
 # restore-of-an-older-backup-says-complete
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `a_restore_of_an_older_backup_denies_no_acknowledged_payment`
-- **Tests:** none
-
-## Known issue
-
-Restoring an old backup marks a node complete, so it denies what it acknowledged later. Have wallets send everything again.
+- **Tests:** `the_files_from_before_any_call_show_a_loss_and_no_restore_makes_that_good`, `a_restore_of_an_older_backup_denies_no_acknowledged_payment`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A node loses `saved/`, and rightly answers -28. Last night's backup is restored.
 
 ## Cause
 
-`restore` calls `markcomplete` for any backup of the same store that was complete when it was taken (ferro/src/packages/restore.rs). That is by reading. Clear the mark only if the backup's position reaches the one at which the loss was found, and otherwise print the advice that is already there. f7429a71 does it too.
+`ferro packages restore` called `markcomplete` for any backup of the same store that was complete when it was taken, and a group's members did the like by a note in the log.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+No restore clears the mark, [not even one whose position matches](../witness.md). It says to call `markcomplete` once wallets have repeated their later calls.
+
+## Cost
+
+`/health` stays 503 after a restore, until the operator's word.

@@ -1,15 +1,11 @@
 # restore-through-a-gateway-leaves-a-lone-node-incomplete
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of upgrades under load, with a restore at the end
-- **Cases:** `restore_through_a_gateway_completes_its_lone_node`
-- **Tests:** none
-
-## Known issue
-
-A restore through a gateway does not make its lone node complete. Call `markcomplete` at the node, as the restore says.
+- **Cases:** `restore_through_a_gateway_says_how_to_complete_its_lone_node`
+- **Tests:** `restore_through_a_gateway_says_how_to_complete_its_lone_node`
 
 ## How it showed
 
@@ -18,3 +14,11 @@ A lone node lost its disk, and its own backup was restored through its gateway. 
 ## Cause
 
 `run` in `crates/ferro/src/packages/restore.rs` calls `markcomplete` and drops its error. A gateway refuses that call, as one that concerns a single node.
+
+## Fix
+
+[No restore completes a node](restore-of-an-older-backup-says-complete.md) any more, by either way, and both say so.
+
+## Cost
+
+None beyond that rule's.

@@ -17,7 +17,7 @@ A node saved a package, founded a group, and later left it as the manual says. I
 
 ## Fix
 
-A member deletes that file, and a lone node rewrites it when its store's id differs.
+That file was at first deleted by a member. [The witness](../witness.md) now follows the group, so every former member that starts alone and empty is incomplete, founder or not, until `markcomplete`.
 
 ## Cost
 

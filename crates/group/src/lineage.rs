@@ -52,14 +52,14 @@ impl Lineage {
         let known = self.at(applied).into_iter().find(|known| known.0 == run);
         // A full list has dropped its oldest runs.
         let may_have_dropped = self.runs.len() >= MAX_RUNS && index <= applied;
-        (!self.runs.contains(&FORGOTTEN))
+        (self.index >= applied && !self.runs.contains(&FORGOTTEN))
             .then(|| known.map_or(may_have_dropped, |known| known.1 >= index))
     }
 
-    /// The last of [those](Self::at), if a leader has named it.
+    /// The last of [those](Self::at), if a leader has named it and no snapshot has overtaken the log.
     pub fn latest(&self, applied: u64) -> Option<(u64, u64)> {
         let (run, index) = *self.runs.last()?;
-        (run != UNNAMED).then_some((run, index.min(applied)))
+        (run != UNNAMED && self.index >= applied).then_some((run, index.min(applied)))
     }
 
     /// The context of an entry by which `run` goes on from these runs, and from those that were `restored`.

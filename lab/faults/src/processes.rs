@@ -80,7 +80,12 @@ impl Processes {
     }
 
     pub fn wipe(&self, witness: &Witness, node: usize) -> io::Result<()> {
-        witness.record(Event::DiskLost { node, from_us: 0, until_us: witness.now_us() });
+        self.lose_disk(witness, node, 0)
+    }
+
+    /// Deletes a stopped node's directory, and so what it has saved since `from_us`. It will say that it is incomplete.
+    pub fn lose_disk(&self, witness: &Witness, node: usize, from_us: u64) -> io::Result<()> {
+        witness.record(Event::DiskLost { node, from_us, until_us: witness.now_us() });
         lock(&self.damaged)[node] =
             vec![Damage { file: self.datadir(node).join("saved"), values: Vec::new() }];
         block_in_place(|| fs::remove_dir_all(self.datadir(node)))

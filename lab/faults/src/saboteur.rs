@@ -202,8 +202,7 @@ impl Saboteur {
                 self.bring_up(node).await?;
                 tokio::join!(witness.mine(self.draw_builder(rng)), wait(rng, 1_000..3_000));
                 self.kill(node).await;
-                witness.record(Event::DiskLost { node, from_us, until_us: witness.now_us() });
-                block_in_place(|| fs::remove_dir_all(&datadir))?;
+                processes.lose_disk(witness, node, from_us)?;
                 fs::rename(backup, datadir)?;
             }
             _ => {}

@@ -181,7 +181,7 @@ class Network:
                         shutil.rmtree(it.dir / "old", ignore_errors=True), shutil.copytree(data, it.dir / "old")
                 else:
                     shutil.rmtree(data / part, ignore_errors=True)
-                    self.emptied.update([it.name] * (kind == "empty" and it.name in RIVALS))
+                    self.emptied.update([it.name] * (kind in ("empty", "old") and it.name in RIVALS))
                     if kind.startswith("old") and (it.dir / "old" / part).exists():
                         shutil.copytree(it.dir / "old" / part, data / part)
                 self.nap(length), it.start()
@@ -217,6 +217,7 @@ class Network:
                         break
                     time.sleep(0.2)
                 done = command("restore")
+                it.batch([("markcomplete",)])
                 self.log("restored", node=it.name, code=done.returncode, said=done.stdout + done.stderr)
         finally:
             self.closed.discard(it.name)

@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 from harness import need
-from storage import gateway_for, start_with
+from storage import gateway_for, mark_complete, start_with
 
 
 def with_clock(ahead_s):
@@ -20,4 +20,6 @@ def restart(nodes, ahead_s, lost=None):
             shutil.rmtree(it.data / lost)
         start_with(it, with_clock(ahead_s))
     [it.reaches(1) for it in nodes]
+    if lost and len(nodes) > 1:
+        mark_complete(*nodes)
     return gateway_for(nodes) if len(nodes) > 1 else nodes[0]

@@ -147,6 +147,7 @@ class Node:
         shutil.copytree(self.data, self.dir / "backup")
 
     def roll_back(self):
+        """Puts that copy back. The files beside its key stay, and show that it is old."""
         self.wipe()
         shutil.copytree(self.dir / "backup", self.data)
 

@@ -78,6 +78,15 @@ def done(result):
     return result.stdout.strip()
 
 
+def mark_complete(*nodes):
+    """The operator's last step after a loss. A member learns of its group's loss only once it has caught up."""
+    def marks():
+        with suppress(OSError, RpcError):
+            [it.markcomplete() for it in nodes]
+        return all(map(is_healthy, nodes))
+    wait(marks, "the marks to go", 30)
+
+
 def flip(node, tx, folder="saved"):
     """Flips one bit in each copy of `tx`."""
     wanted, count = bytes.fromhex(tx.hex), 0

@@ -166,12 +166,14 @@ fn a_backup_replaces_only_its_own_and_only_while_the_node_has_lost_nothing() {
     assert!(complaint("backup", &node.entry, &file).contains("may lack"));
     assert_eq!(fs::read_to_string(&file).unwrap(), earlier);
 
-    // A backup that says that it is incomplete makes no node complete.
+    // No backup makes a node complete.
     succeed("backup", &node.entry, &other);
-    succeed("restore", &node.entry, &other);
-    assert_eq!(node.call("getstoreinfo", json!([]))["incomplete"], "missing");
-    succeed("restore", &node.entry, &file);
-    assert!(knows(node, &tx) && node.call("getstoreinfo", json!([]))["incomplete"].is_null());
+    for file in [&other, &file] {
+        succeed("restore", &node.entry, file);
+        assert_eq!(node.call("getstoreinfo", json!([]))["incomplete"], "missing");
+    }
+    assert!(knows(node, &tx));
+    node.call("markcomplete", json!([]));
     succeed("backup", &node.entry, &file);
 
     // Earlier releases named no store.

@@ -58,18 +58,22 @@ impl Accusation {
     /// Returns the loss, if this is when it is found.
     pub fn review(&mut self, member: &Member) -> Option<Loss> {
         let Self::Pending(seen) = *self else { return None };
-        let id = member.group_id().filter(|_| member.is_caught_up())?;
-        let is_included = id == seen.id
-            && !seen.is_accusation()
+        let id = member.group_id();
+        let is_included = match id.filter(|_| member.is_caught_up()) {
+            _ if seen.is_accusation() => false,
             // A resumed group already doubts itself until the member that it has left out answers.
-            && (member.left_out().is_some() || member.includes(seen.run, seen.index)?);
+            id => {
+                id? == seen.id
+                    && (member.left_out().is_some() || member.includes(seen.run, seen.index)?)
+            }
+        };
         *self = if is_included { Self::None } else { Self::Made(seen) };
-        (!is_included).then_some(if id == seen.id { Loss::Replaced } else { Loss::Missing })
+        (!is_included).then_some(if id == Some(seen.id) { Loss::Replaced } else { Loss::Missing })
     }
 
     /// The member hands in what its group was resumed without, and its state has `applied` this much of that.
     pub fn handle_divergence(&mut self, applied: u64) {
-        if matches!(self, Self::Pending(seen) if !seen.is_accusation() && seen.index <= applied) {
+        if matches!(self, Self::Pending(seen) if seen.index <= applied) {
             *self = Self::None;
         }
     }

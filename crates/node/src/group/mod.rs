@@ -231,7 +231,7 @@ impl Group {
     pub(crate) fn has_completed(&mut self, saved: &Saved) -> bool {
         saved.incomplete().is_some()
             && self.has_handed_in
-            && matches!(self.accusation, Accusation::None)
+            && !self.accusation.is_made()
             && self.member.is_caught_up()
             && *self.whole_at.get_or_insert(saved.applied().index) <= saved.applied_on_disk()
     }
@@ -247,8 +247,10 @@ impl Group {
         self.has_handed_in |= !self.member.has_unlogged();
         let has_lost_own = saved.incomplete().is_some() && !self.has_handed_in;
         // A new log is not complete before each member has heard its witness, and nor is one that was accused.
-        let is_accused =
-            self.accusation.is_made() || self.accusation.is_pending() && self.member.has_unlogged();
+        let is_accused = self.accusation.is_made()
+            || self.accusation.is_pending()
+                && self.member.has_unlogged()
+                && !self.member.is_caught_up();
         self.member.set_unlogged(saved.has_unlogged() || has_lost_own || is_accused);
         while let Some(output) = self.member.poll_output() {
             match output {

@@ -3,7 +3,7 @@ import time
 import harness
 from forks import restart
 from harness import Net, need, promise, wait
-from storage import again, arm, channel, done, gateway_for, is_healthy, packages, pair, point, start_group
+from storage import again, arm, channel, done, gateway_for, mark_complete, packages, pair, point, start_group
 from verdicts import case
 
 QUOTA = "[saved]\narmed_quota_bytes = 1000000\n"
@@ -32,7 +32,7 @@ def tower_takes_its_own_backup_after_many_cheats():
 def restart_all(members, while_down):
     [while_down(it) for it in members]
     [it.again() for it in members]
-    wait(lambda: all(map(is_healthy, members)), "the restart")
+    mark_complete(*members)
     return gateway_for(members)
 
 
@@ -66,6 +66,7 @@ def cursor_misses_no_spend_after_an_old_disk_and_a_restore():
             relay.roll_back()
             relay.again().reaches(2).watchoutpoints([point(1)])
             done(packages(relay, "restore", file))
+            relay.markcomplete()
             time.sleep(1)
             need(relay.listspends()["spends"], "the spend was not found at all")
             check(relay.listspends(cursor)["spends"], "the wallet's cursor skips the spend of an outpoint that it has watched since")

@@ -34,6 +34,7 @@ def old_directory_that_has_passed_its_backup_neither_overwrites_nor_skips_it():
             node.accept(Tx([coin(k)], 1_000))
         promise(not back_up(node, file) and late.txid in file.read_text(), "the only copy of a package is gone")
         promise(not is_skipped(node, file) and node.getpackagestatus(late.txid), "the restore left the package out")
+        node.markcomplete()
         node.kill()
         promise(is_skipped(node.again().reaches(1), file) and back_up(node, file), "the node has forgotten the restore")
 

@@ -51,18 +51,18 @@ def stop_before(word: bytes, node: Node) -> int:
 
 
 @reporting_case
-def repeat_of_a_restore_that_was_cut_short_completes_the_node(is_trigger: bool) -> str | None:
-    """The connection breaks, and the restore is run again. The trigger is that it broke at the last call, and not at the one before."""
+def repeat_of_a_restore_says_how_to_complete_the_node(is_trigger: bool) -> str | None:
+    """A restore is run again. The trigger is that the first had got through its last call, and not broken before that."""
     with Net(relays=1) as (builder, relay):
         pair(builder, relay)
         arm(relay, channel(1)[1], 1)
         done(packages(relay, "backup", file := relay.dir / "packages.jsonl"))
         relay.wipe()
         relay.again().reaches(1)
-        port = stop_before(b"markcomplete" if is_trigger else b"restored", relay)
-        packages(relay, "restore", file, "--url", f"http://127.0.0.1:{port}")
-        need(relay.health()[0] == 503, "the first restore was not cut short")
+        port = stop_before(b"no such call" if is_trigger else b"restored", relay)
+        need((packages(relay, "restore", file, "--url", f"http://127.0.0.1:{port}").returncode == 0) == is_trigger, "the first restore")
         said = done(packages(relay, "restore", file))
-        if happens(lambda: relay.health()[0] == 200, 5):
-            return None
-        return f"the second restore exits 0 with {said!r}, and /health stays 503 with {relay.health()[1]['warnings']}"
+        if relay.health()[0] == 503 and "markcomplete" not in said:
+            return f"the second restore exits 0 with {said!r}, and /health stays 503 with {relay.health()[1]['warnings']}"
+        relay.markcomplete()
+        return None if happens(lambda: relay.health()[0] == 200, 5) else "`markcomplete` does not complete the node"

@@ -6,7 +6,7 @@ import harness
 from ferro import Tx, coin
 from forks import restart
 from harness import Net, happens, need, promise, wait
-from storage import again, arm, channel, done, gateway_for, is_healthy, packages, pair, point, rungs, start_group, state
+from storage import again, arm, channel, done, gateway_for, is_healthy, mark_complete, packages, pair, point, rungs, start_group, state
 from verdicts import case
 
 PAYMENT, BUMP = Tx([coin(1)], 5_000), Tx([coin(1)], 20_000)
@@ -117,6 +117,7 @@ def later_backup_ends_what_an_old_directory_has_fired():
             relay.again().reaches(2)
             time.sleep(0.5)
             done(packages(relay, "restore", file))
+            relay.markcomplete()
             seen = state(relay, disarmed[0]), state(relay, bumped[0])
             check(seen == (-5, -5), "the disarmed ladder is {}, and the bumped one is {}".format(*seen))
 
@@ -132,7 +133,8 @@ def before_and_after_the_restore(count):
         def restart_all(while_down):
             [while_down(it) for it in members]
             [it.again() for it in members]
-            wait(lambda: all(map(is_healthy, [*members, gateway])), "the restart")
+            mark_complete(*members)
+            wait(lambda: is_healthy(gateway), "the restart")
 
         def seen():
             (record,) = gateway.listpackages({"txid": hurried[0].txid})["packages"]
@@ -174,6 +176,7 @@ def after_restore(end_bump):
         done(packages(relay, "backup", relay.dir / "later"))
         relay.roll_back()
         done(packages(relay.again().reaches(1), "restore", relay.dir / "later"))
+        relay.markcomplete()
         relay.stop(), builder.stop()  # which empties the pools
         builder.again(), relay.again().reaches(1)
         return happens(lambda: builder.holds(PAYMENT), 2), state(relay, PAYMENT)

@@ -6,7 +6,7 @@ from common import group_of
 from ferro import Tx, coin
 from forks import restart
 from harness import Net, happens, need, promise, wait
-from storage import arm, channel, done, gateway_for, is_healthy, packages, pair, point, start_group, state
+from storage import arm, channel, done, gateway_for, is_healthy, mark_complete, packages, pair, point, start_group, state
 from verdicts import case
 
 PAYMENT, UNKNOWN = Tx([coin(2)], 2_000), Tx([coin(3)], 2_000)
@@ -30,6 +30,7 @@ def restore_ends_a_package_whose_bump_was_armed_since():
                 need(relay.armladder([], ladder, 90, point(1))["package_msg"] == "success", "it was not armed")
             time.sleep(1)
             said = done(packages(relay, "restore", file))
+            relay.markcomplete()
             check(state(relay, package) == -5, f"after {said!r} the superseded package is {state(relay, package)}")
 
 
@@ -71,7 +72,7 @@ def leads(member):
 
 
 @case
-def restore_completes_a_group_whose_members_have_all_lost_their_records():
+def group_whose_members_have_all_lost_their_records_is_restored():
     with Net(relays=3) as (builder, *members):
         builder.start().reaches(0).mine()
         start_group(builder, members)
@@ -83,6 +84,8 @@ def restore_completes_a_group_whose_members_have_all_lost_their_records():
         [it.again().reaches(1) for it in members]
         wait(lambda: any(map(leads, members)), "a leader")
         promise(happens(lambda: packages(gateway, "restore", file).returncode == 0, 10), "the restore fails")
+        promise(not any(map(is_healthy, members)), "the restore has vouched for the calls after its backup")
+        [it.markcomplete() for it in members]
         promise(happens(lambda: all(map(is_healthy, members)), 10), "the members are still incomplete")
         seen = state(gateway, PAYMENT), state(gateway, UNKNOWN)
         promise(seen == ("pooled", -5), "the payment is {}, and an unknown txid is {}".format(*seen))
@@ -103,7 +106,8 @@ def group_that_has_lost_everything_takes_a_newer_backup_after_an_older():
         [it.again().reaches(1) for it in members]
         wait(lambda: any(map(leads, members)), "a leader")
         wait(lambda: packages(gateway, "restore", older).returncode == 0, "the first restore")
-        wait(lambda: all(map(is_healthy, [*members, gateway])), "a complete group")
+        mark_complete(*members)
+        wait(lambda: is_healthy(gateway), "a complete group")
         result = packages(gateway, "restore", newer)
         states = [state(gateway, it) for it in payments]
         promise(states == ["pooled"] * 3, f"the payments are {states} after {result.stderr!r}")
@@ -113,7 +117,7 @@ def group_that_has_lost_everything_takes_a_newer_backup_after_an_older():
 
 
 @case
-def only_its_own_backup_completes_a_node_that_has_joined_a_group_since_its_loss():
+def only_markcomplete_completes_a_node_that_has_joined_a_group_since_its_loss():
     with Net(relays=3) as (builder, *members):
         tower, files = members[0], [builder.dir / "other", builder.dir / "own"]
         pair(builder, tower)
@@ -124,8 +128,10 @@ def only_its_own_backup_completes_a_node_that_has_joined_a_group_since_its_loss(
         shutil.rmtree(tower.data / "saved")
         [it.start(addnode=[builder], settings=group_of(members)) for it in members]
         [it.reaches(1) for it in members]
-        for file, is_own in zip(files, (False, True), strict=True):
+        for file in files:
             wait(lambda: any(map(leads, members)), "a leader")
             result = packages(next(filter(leads, members)), "restore", file, "--merge")
             promise(result.returncode == 0, f"the restore fails: {result.stderr}")
-            promise(happens(lambda: is_healthy(tower), 10 if is_own else 1) == is_own, f"the node is complete: {not is_own}")
+            promise(not happens(lambda: is_healthy(tower), 1), f"the backup `{file.name}` has made the node complete")
+        tower.markcomplete()
+        promise(happens(lambda: is_healthy(tower), 10) and state(tower, PAYMENT) == "pooled", "the node is not whole after `markcomplete`")

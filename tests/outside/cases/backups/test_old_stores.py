@@ -10,7 +10,7 @@ from groups import Group, fee_at, point, state
 from harness import Net, Node, happens, need, wait
 from operators import ALICE, WALLET, arm_state, configure, gateway_for, is_healthy, start_members, succeed, timed_close
 from providers import Client, said, succeeds
-from storage import state as state_or_code
+from storage import mark_complete, state as state_or_code
 from verdicts import reporting_case
 
 
@@ -49,7 +49,7 @@ def the_manuals_recovery_of_a_group_publishes_no_revoked_state(is_trigger: bool)
         [it.wipe() for it in group.members[1:]]
         packages(survivor, "backup", survivors)
         survivor.wipe()
-        [it.again() for it in group.members]
+        mark_complete(*(it.again() for it in group.members))
         group.is_well()
         first, second = (last, survivors) if is_trigger else (survivors, last)
         packages(gateway, "restore", first)

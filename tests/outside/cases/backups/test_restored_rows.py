@@ -62,6 +62,7 @@ def later_backup_ends_an_armed_ladder_whose_bump_has_ended():
             builder.stop()  # which empties its pool
             builder.again(), relay.again().reaches(1)
             done(packages(relay, "restore", file))
+            relay.markcomplete()
             time.sleep(1)
             seen = state(relay, ladder[0])
             builder.reaches(1).block(CHEAT)
@@ -80,6 +81,7 @@ def backup_of_a_restored_node_keeps_what_was_saved_since_the_loss():
             done(packages(relay, "backup", files[0]))
             restart([relay], 0, "saved").accept(payment)
             done(packages(relay, "restore", files[0]))
+            relay.markcomplete()
             need((state(relay, payment), state(relay, ladder[0])) == ("pooled", -5), "the first restore went wrong")
             done(packages(relay, "backup", files[1]))
             relay.kill()

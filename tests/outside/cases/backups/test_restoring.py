@@ -114,6 +114,7 @@ def kill_after_a_restore_keeps_it_complete():
             wallets = [harness.spawn(watch_until_down, node) for _ in range(2)]
             time.sleep(0.1)
             need(node.command("packages", "restore", file).returncode == 0, "the restore failed")
+            node.markcomplete()
             time.sleep(pause)
             node.kill()
             [it.join() for it in wallets]

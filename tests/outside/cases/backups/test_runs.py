@@ -6,7 +6,7 @@ from disk import Disk
 from ferro import Tx, coin
 from groups import Group
 from harness import Net, happens, need, promise, wait
-from storage import again, arm, channel, done, first_file_is_unread, gateway_for, outcome, packages, pair, point, start_group, start_with, state
+from storage import again, arm, channel, done, first_file_is_unread, gateway_for, mark_complete, outcome, packages, pair, point, start_group, start_with, state
 from verdicts import case
 
 
@@ -56,7 +56,7 @@ def group_on_old_disks_neither_skips_nor_overwrites_its_later_backup():
             [gateway.accept(it) for it in (tx, *(Tx([coin(k)], 1_000) for k in range(2, 8)))]
             done(packages(gateway, "backup", file))
             [it.roll_back() for it in members], gateway.kill()
-            start_group(builder, members)
+            mark_complete(*(it.again() for it in members))
             gateway = gateway_for(members)
             if has_passed:
                 pay_many(gateway)

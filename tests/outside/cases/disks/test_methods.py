@@ -46,6 +46,13 @@ class Trial:
     def keep(self):
         shutil.rmtree(self.node.dir / "backup", ignore_errors=True)
         self.node.back_up()
+        self.beside_key = {path: path.read_bytes() for path in self.node.dir.glob("node.key.*")}
+
+    def rewind(self):
+        """Goes back to that moment. A plain rollback would be a loss, since the files beside the key would stay."""
+        self.node.roll_back()
+        for path, data in self.beside_key.items():
+            path.write_bytes(data)
 
     def start(self):
         if self.disk:
@@ -55,7 +62,7 @@ class Trial:
         promise(self.node.first_answer(30)[0] is not None, f"it does not start: {self.node.log()[-300:]}")
 
     def start_before(self, change):
-        self.node.roll_back()
+        self.rewind()
         if change is MARK:
             flip(self.node, BYSTANDER)
         self.start()
@@ -184,7 +191,7 @@ def every_change_outlasts_damage_to_each_other_record():
         sound = path.read_bytes()
         need(len(places := list(places_in(sound))) > len(trial.changes), "too few records were found")
         for at in places:
-            trial.node.roll_back()
+            trial.rewind()
             path.write_bytes(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1:])
             trial.start()
             trial.check([], f"after damage at byte {at}", [MARK]), MARK.make(trial.node)
@@ -206,7 +213,7 @@ def every_change_outlasts_each_restore_in_any_order():
         trial.keep()
         for order in permutations(files):
             for is_lost, flags in (False, ["--merge"]), (True, ["--merge"]), (True, []):
-                node.roll_back()
+                trial.rewind()
                 if is_lost:
                     shutil.rmtree(node.data / "saved")
                 trial.start()
@@ -215,6 +222,7 @@ def every_change_outlasts_each_restore_in_any_order():
                     for file in order:
                         result = packages(node, "restore", file, *flags)
                         promise(result.returncode == 0, f"{when}: {result.stderr[-200:]}")
+                    node.markcomplete()
                     trial.check(saved, when)
                 trial.cut_power(), trial.check(saved, f"{when}, and a kill")
 
@@ -226,7 +234,7 @@ def every_change_outlasts_a_restore_from_either_side_of_a_fork():
         node, saved = trial.node, [it for it in trial.changes if it.is_saved]
         for half in range(2):
             file, later = node.dir / f"backup-{half}.jsonl", saved[half::2]
-            node.roll_back()
+            trial.rewind()
             start_with(node, with_clock(60)).first_answer(30)
             for change in saved:
                 if change not in later:
@@ -238,6 +246,7 @@ def every_change_outlasts_a_restore_from_either_side_of_a_fork():
             for change in later:
                 change.make(node)
             done(packages(node, "restore", file))
+            node.markcomplete()
             trial.check(saved, f"after half {half} came after the fork")
             trial.cut_power(), trial.check(saved, f"after half {half} came after the fork, and a kill")
 

@@ -17,8 +17,8 @@ def is_well(node):
 def emptied_directory_does_not_pass_for_a_new_node():
     with Net(1, 1) as (builder, relay):
         builder.start().reaches(0).mine(3), relay.start(addnode=[builder]).reaches(3).stop()
-        relay.wipe(), relay.again().reaches(3)
-        wait(lambda: is_well(relay), "the control, a relay that had saved nothing, to be well")
+        relay.replace_disk(), relay.again().reaches(3)
+        wait(lambda: is_well(relay), "the control, a new relay, to be well")
         payment, backup = Tx([coin(0)], 1_000), relay.dir / "backup.jsonl"
         relay.accept(payment)
         need(relay.command("packages", "backup", backup).returncode == 0, "no backup")
@@ -29,6 +29,7 @@ def emptied_directory_does_not_pass_for_a_new_node():
         relay.accept(Tx([coin(1)], 1_000))
         done = relay.command("packages", "restore", backup)
         promise(done.returncode == 0, f"its own backup is refused: {done.stderr}")
+        relay.markcomplete()
         promise(happens(lambda: is_well(relay) and relay.holds(payment), 10), f"after the restore: {relay.health()}")
 
 
@@ -116,4 +117,5 @@ def founder_leaves_its_group_as_any_member_does():
         for node, check in (other, need), (founder, promise):
             node.start(addnode=[builder]).reaches(1)
             need(node.command("packages", "restore", file).returncode == 0, "the restore failed")
+            node.markcomplete()
             check(happens(lambda node=node: node.health()[0] == 200, 5), f"after the group's whole backup: {node.health()}")

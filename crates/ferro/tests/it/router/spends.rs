@@ -149,6 +149,7 @@ fn a_pruned_relay_keeps_what_it_saw_in_backups_and_admits_what_it_did_not_see() 
     // The kill may have come before the pruning was written.
     prune();
     transfer("restore", &network);
+    relay.call("markcomplete", json!([]));
 
     let mut listing = Value::Null;
     until("the search to end", || {

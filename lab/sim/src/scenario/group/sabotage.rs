@@ -132,6 +132,10 @@ impl Sabotage {
 
     fn kill(&mut self, stage: &mut Stage, member: usize, lasts: Duration) {
         let host = stage.network.world.host_mut(member);
+        stage
+            .network
+            .witnesses
+            .extend(host.node().and_then(|it| it.testimony()).map(|it| (member, it)));
         host.cut_power();
         self.lapses.push((
             member,
