@@ -54,7 +54,19 @@ The first two were weighed by their arithmetic, and not built.
 | Rows that wait for one parent | Account | 4,096 |
 | The line of armings and watches | Account | The RPC server's. Owners take turns, an entry at a time. |
 | The line of submissions | The coin | The RPC server's. Only calls on the same coins wait for each other. |
+| Waiting records in memory, and with the courier | Account, or all strangers | An equal share of 16 MiB, and of 192 MiB for ladders that can climb |
+| New records on their first way | The same | 128 MiB, and an equal share of 256 MiB |
+| Refused parents | The same | Each has its own memory |
 | Strangers' records | All strangers | [Their own quota](../docs/spec.md#quotas-and-damage) |
+
+## The room for waiting records
+
+Only a record in memory is kept at the builders, and only then does a ladder hear of a rival. That room went to the highest fees, which [a doomed record can claim for nothing](bugs/dead-records-take-a-waiting-ladder-from-the-builders.md). Now the owner that has most loses its cheapest.
+
+- **Ranking last whatever the builders refuse** was the first idea. But a rescue that is being cycled is refused too, and needs the courier most. So only strangers' records are ranked so, and only if no pool ever took them.
+- **Waiting for the refusal was too late.** In the first try each new pin pushed out an honest record during its round trip, and the test failed. A stranger's new record now counts as doubted until it is answered.
+- **Keeping every ladder that can climb** has no bound: a tower may fire a million. They get a room twelve times as large instead.
+- **Letting forgeries skip their turn** in the rotation would have the disk read at 256 large records a second. The turns are still shared, so junk lengthens the lap of an owner that is beyond its share.
 
 ## What is left
 

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-782 of 917 are fixed, and 10 are physical limits.
+783 of 917 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -21,7 +21,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
 - A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
-- At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb. ([Details](dead-records-take-a-waiting-ladder-from-the-builders.md))
 - Two accounts' ladders for one commitment outbid each other if their lists of parents differ. ([Details](accounts-bid-for-one-commitment.md))
 - A member that is cut off from its group pays the top rung of a ladder that was abandoned meanwhile. ([Details](cut-off-member-pays-an-abandoned-ladder.md))
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
@@ -252,7 +251,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [batches-of-reads-hold-up-a-rescue](batches-of-reads-hold-up-a-rescue.md) | 1 | security, broken promise | fixed |
 | [builder-names-a-rung](builder-names-a-rung.md) | 1 | security | fixed |
 | [bystander-makes-ladders-fight](bystander-makes-ladders-fight.md) | 1 | security, broken promise | fixed |
-| [dead-records-take-a-waiting-ladder-from-the-builders](dead-records-take-a-waiting-ladder-from-the-builders.md) | 1 | security | **open** |
+| [dead-records-take-a-waiting-ladder-from-the-builders](dead-records-take-a-waiting-ladder-from-the-builders.md) | 1 | security | fixed |
 | [displaced-payment-is-not-offered-again](displaced-payment-is-not-offered-again.md) | 1 | broken promise, security | fixed |
 | [empty-batch-stops-a-builder](empty-batch-stops-a-builder.md) | 1 | crash or hang, security | fixed |
 | [events-take-gigabytes](events-take-gigabytes.md) | 1 | crash or hang, security | fixed |

@@ -1,15 +1,11 @@
 # dead-records-take-a-waiting-ladder-from-the-builders
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** security
 - **Found by:** a model's test of d8508d99, on delivery and the feed
 - **Cases:** `a_strangers_doomed_pins_keep_no_wallets_ladder_from_climbing`, `an_accounts_forgeries_keep_no_other_accounts_ladder_from_climbing`
-- **Tests:** none
-
-## Known issue
-
-At a full relay, others' doomed records can keep a waiting ladder from hearing the builders, so that it does not climb.
+- **Tests:** `anothers_dearer_records_take_no_waiting_package_or_ladder_from_the_builders`, `its_owners_dearer_packages_take_no_climbing_ladder_from_the_builders`, `a_strangers_doomed_pins_take_no_other_strangers_claim_from_the_builders`, `forgeries_take_no_room_from_what_can_be_sent`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ At a full relay, a stranger or an account can stop a wallet's ladder from hearin
 
 ## Cause
 
-Only the best 16 MiB of waiting records stay with the courier (`saved/src/cache.rs`), in one order for all owners, and by the fee that each claims. That is so even if most builders refuse it, or its signature is forged and nothing of it is sent (`saved/src/calls/firing.rs`). The rest take turns of 4 MiB and 12 s, so 300 large records make a lap of five minutes. That is by reading, and it fits the runs. Rank last what is unsendable or refused for good, give each owner a share, and always keep a ladder that can climb. f7429a71 does it too, with the stranger's rivals.
+Only the best 16 MiB of waiting records stayed with the courier, in one order for all owners, and by the fee that each claims. That was so even if most builders refused it, or its signature was forged and nothing of it was sent. The rest take turns of 4 MiB and 12 s, so 300 large records made a lap of five minutes. f7429a71 does it too, with the stranger's rivals.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[Owners share the room](../charges.md#the-room-for-waiting-records), and fees order only one owner's records. What cannot be sent goes first. Ladders that can climb have a room of their own. Among the strangers, a record that no pool has taken goes before one that some pool has.
+
+## Cost
+
+Up to 192 MiB more of memory, at a full relay with that many waiting ladders. Beyond that, or beyond an equal share of it, an owner's cheapest ladders take turns as before.

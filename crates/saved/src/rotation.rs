@@ -30,6 +30,10 @@ impl Rotation {
         self.bytes >= self.room_bytes
     }
 
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     pub(super) fn contains(&self, slot: RecordSlot) -> bool {
         self.slots.contains(&slot)
     }

@@ -64,7 +64,7 @@ impl Saved {
     pub fn handle_majority(&mut self, (parcel, txid, majority): (ParcelId, Txid, Majority)) {
         let records = &mut self.reconciler.records;
         let owner = records.catalog.candidates(Subject::Tx(txid)).find_map(|(slot, _)| {
-            Some((slot, records.cache.note_majority(slot, parcel, majority)?))
+            Some((slot, records.cache.note_majority(records.catalog.rank(slot), parcel, majority)?))
         });
         if let Some((slot, record)) = owner {
             self.reconciler.note_outside(slot, &record);

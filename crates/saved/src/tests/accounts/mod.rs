@@ -2,6 +2,7 @@
 
 mod pins;
 mod quotas;
+mod waiting;
 
 use super::*;
 use crate::{Allowance, LadderSubmission, Submitter};

@@ -28,7 +28,11 @@ fn lone_and_leader() -> [Rig; 2] {
 }
 
 impl Rig {
-    fn arm_as(&mut self, sequence: Sequence, arming: Arming) -> Result<usize, WatchLimit> {
+    pub(super) fn arm_as(
+        &mut self,
+        sequence: Sequence,
+        arming: Arming,
+    ) -> Result<usize, WatchLimit> {
         let armed = arming.vet(&self.pool, &self.chain).unwrap().unwrap();
         self.with(|saved, cx| saved.handle_arming(CallId(0), armed, sequence, cx));
         let reply = self.reply(CallId(0));

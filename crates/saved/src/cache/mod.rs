@@ -1,8 +1,11 @@
 //! The records whose transactions stay in memory, which are also those that are kept at the builders.
 //!
 //! A pooled record shares its transactions with the pool, so it is always here. Of the waiting ones
-//! only the best are, those that are on their first way to the builders, and a few others in turn. All others
+//! only each owner's best are, those that are on their first way to the builders, and a few others in turn. All others
 //! are read from the disk when their turn comes.
+
+mod leaving;
+mod room;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -14,6 +17,8 @@ use ferro_relay::{childless, connected_parts};
 use ferro_wire::Moment;
 use ferro_wire::courier::{ParcelId, Priority};
 
+use self::leaving::Leaving;
+use self::room::{Place, Room};
 use super::catalog::{Catalog, Rank, RecordSlot, State};
 use super::context::Context;
 use super::record::Record;
@@ -22,12 +27,11 @@ use super::rotation::{Rotation, STAY};
 /// The memory for waiting records: about 15,000 commitments with their children. In tests it is so
 /// little that nearly all are read from the disk.
 const WAITING_BYTES: usize = if cfg!(test) { 2_000 } else { 16 << 20 };
+/// The same for ladders that can still climb, which hear of a rival only while they are here: about 15,000 of 32 rungs.
+const CLIMBING_BYTES: usize = if cfg!(test) { 4_000 } else { 192 << 20 };
 /// The size on disk of those that take turns, beyond which the next must wait. That is enough for the rechecker's
 /// usual pace.
 const ROTATION_BYTES: u64 = 4 << 20;
-/// Stops calls that outrun the links from filling memory with records that have yet to be sent. It is about a
-/// full block of payments.
-const LEAVING_BYTES: u64 = if cfg!(test) { 4_000 } else { 128 << 20 };
 /// Stops strangers beyond their quota from filling memory with packages that are sent without a record. The oldest go first.
 const UNSAVED_BYTES: usize = 16 << 20;
 /// What a record takes beside its transactions.
@@ -84,11 +88,13 @@ pub(super) struct Cache {
     pooled: BTreeSet<Rank>,
     next_in_turn: Option<Rank>,
     waiting: BTreeSet<Rank>,
-    waiting_bytes: usize,
+    /// Each of those is in one of these.
+    climbing: Room,
+    others: Room,
     /// While one of these waits, it is in neither order.
     rotation: Rotation,
-    /// The same for the outranked ones whose first sending may not be over. Strangers have their own room.
-    leaving: [Rotation; 2],
+    /// The same for the outranked ones whose first sending may not be over.
+    leaving: Leaving,
     departed: Vec<RecordSlot>,
     /// The parcels that have no record, oldest first, with their sizes and when each is given up.
     unsaved: VecDeque<(ParcelId, usize, Moment)>,
@@ -104,8 +110,10 @@ struct Held {
     shown: Shown,
     parcel: Option<ParcelId>,
     majority: Majority,
-    /// Its share of `waiting_bytes`, which is 0 while it is pooled, rotated in or leaving.
-    bytes: u32,
+    /// Whether this pool or most builders have had it.
+    was_taken: bool,
+    /// Whether it is in the room for climbing ladders, and its place. It has none while it is pooled, rotated in or leaving.
+    place: Option<(bool, Place)>,
     /// Until then it may be on its first way to the builders, and does not lose its place for its rank.
     new_until: Moment,
 }
@@ -162,6 +170,27 @@ impl Shown {
     }
 }
 
+impl Held {
+    /// Whether it can climb, and where it stands if it waits.
+    fn waiting_place(&self, now: Moment) -> (bool, Place) {
+        let Shown { record, rung, txs, .. } = &self.shown;
+        let owner = (!txs.is_empty()).then_some(record.submitter);
+        let place = Place {
+            owner,
+            is_doubted: self.is_doubted(now < self.new_until),
+            bytes: size_bytes(record) as u32,
+        };
+        (owner.is_some() && rung + 1 < record.rung_count(), place)
+    }
+
+    /// Strangers share one owner, so one of them could otherwise push out the others for nothing. A new record proves
+    /// nothing before the builders have answered. A rescue that has been displaced is refused too, but was taken once.
+    fn is_doubted(&self, is_new: bool) -> bool {
+        let is_refused = matches!(self.majority, Majority::Refuses | Majority::HoldsRival);
+        (is_new || is_refused) && !self.was_taken && !self.shown.record.submitter.is_named()
+    }
+}
+
 impl Cache {
     pub(super) fn new(seed: u64) -> Self {
         Self {
@@ -169,9 +198,10 @@ impl Cache {
             pooled: BTreeSet::new(),
             next_in_turn: None,
             waiting: BTreeSet::new(),
-            waiting_bytes: 0,
+            climbing: Room::new(CLIMBING_BYTES),
+            others: Room::new(WAITING_BYTES),
             rotation: Rotation::new(ROTATION_BYTES),
-            leaving: [LEAVING_BYTES; 2].map(Rotation::new),
+            leaving: Leaving::default(),
             departed: Vec::new(),
             unsaved: VecDeque::new(),
             unsaved_bytes: 0,
@@ -214,13 +244,21 @@ impl Cache {
     /// Notes that, and returns the record, if this is its parcel.
     pub(super) fn note_majority(
         &mut self,
-        slot: RecordSlot,
+        rank: Rank,
         parcel: ParcelId,
         majority: Majority,
     ) -> Option<Arc<Record>> {
-        let held = self.held.get_mut(&slot).filter(|held| held.parcel == Some(parcel))?;
+        let held = self.held.get_mut(&rank.1).filter(|held| held.parcel == Some(parcel))?;
         held.majority = majority;
-        Some(held.shown.record.clone())
+        held.was_taken |= majority == Majority::Holds;
+        let (record, is_doubted) = (held.shown.record.clone(), held.is_doubted(false));
+        if let Some((can_climb, place)) = &mut held.place {
+            let room = if *can_climb { &mut self.climbing } else { &mut self.others };
+            room.remove(rank, *place);
+            place.is_doubted = is_doubted;
+            room.insert(rank, *place);
+        }
+        Some(record)
     }
 
     /// Keeps an open record if it is pooled, new, rotated in or among the best, and brings the courier up to date.
@@ -239,42 +277,46 @@ impl Cache {
             Some(old) => old.new_until,
             None => Moment::START,
         };
-        let is_leaving = self.leaving.iter().any(|leaving| leaving.contains(rank.1));
+        let is_leaving = self.leaving.contains(shown.record.submitter, rank.1);
         let is_unranked = is_pooled || is_leaving || self.rotation.contains(rank.1);
-        let bytes = if is_unranked { 0 } else { size_bytes(&shown.record) };
-        let is_outranked = self.waiting_bytes + bytes > WAITING_BYTES
-            && self.waiting.last().is_some_and(|worst| *worst < rank);
-        if !is_unranked && new_until <= now && is_outranked {
-            self.effects.extend(old.and_then(|held| held.parcel).map(Effect::Forget));
-            return;
-        }
-        let answer = old.as_ref().map(|old| (old.parcel, old.majority));
-        let parcel = self.hand_over(old, &shown, is_news);
-        let (_, majority) = answer.filter(|(old, _)| *old == parcel).unwrap_or_default();
-        self.held.insert(rank.1, Held { shown, parcel, majority, bytes: bytes as u32, new_until });
-        if is_pooled {
+        let was_taken = is_pooled || old.as_ref().is_some_and(|old| old.was_taken);
+        let (parcel, majority) =
+            old.as_ref().map(|it| (it.parcel, it.majority)).unwrap_or_default();
+        let mut held = Held { shown, parcel, majority, was_taken, place: None, new_until };
+        held.place = (!is_unranked).then(|| held.waiting_place(now));
+        if let Some((can_climb, place)) = held.place {
+            let room = self.room(can_climb);
+            room.insert(rank, place);
+            if new_until <= now && room.surplus() == Some(rank) {
+                room.remove(rank, place);
+                return self.effects.extend(parcel.map(Effect::Forget));
+            }
+            self.waiting.insert(rank);
+        } else if is_pooled {
             self.pooled.insert(rank);
         }
-        if is_unranked {
-            return;
+        held.parcel = self.hand_over(old, &held.shown, is_news);
+        if held.parcel != parcel {
+            held.majority = Majority::Unknown;
         }
-        self.waiting.insert(rank);
-        self.waiting_bytes += bytes;
-        // The best stays, however large it is.
-        while self.waiting_bytes > WAITING_BYTES
-            && let Some(&worst) = self.waiting.last().filter(|_| self.waiting.len() > 1)
-        {
+        self.held.insert(rank.1, held);
+        while let Some(worst) = self.climbing.surplus().or_else(|| self.others.surplus()) {
             self.outrank(worst, now);
         }
     }
 
+    fn room(&mut self, can_climb: bool) -> &mut Room {
+        if can_climb { &mut self.climbing } else { &mut self.others }
+    }
+
     /// Takes a waiting record from among the best. Delivery would drop a new one unsent, so that stays for a while.
     fn outrank(&mut self, rank: Rank, now: Moment) {
-        let Some(held) = self.take(rank) else { return };
-        if now < held.new_until {
-            self.leaving[usize::from(!held.shown.record.submitter.is_named())]
-                .begin(rank.1, held.bytes, now);
-            self.held.insert(rank.1, Held { bytes: 0, ..held });
+        let held = self.take(rank).expect("what has a place is held");
+        if let Some((_, Place { owner: Some(owner), bytes, .. })) = held.place
+            && now < held.new_until
+        {
+            self.leaving.begin(owner, rank.1, bytes, now);
+            self.held.insert(rank.1, Held { place: None, ..held });
         } else {
             self.effects.extend(held.parcel.map(Effect::Forget));
         }
@@ -298,7 +340,7 @@ impl Cache {
     /// When a new record that was outranked, or a parcel without a record, has had its time.
     pub(super) fn demote_at(&self) -> Moment {
         let unsaved_until = self.unsaved.front().map_or(Moment::NEVER, |(.., until)| *until);
-        self.leaving.iter().map(Rotation::due_at).fold(unsaved_until, Moment::min)
+        self.leaving.due_at().min(unsaved_until)
     }
 
     /// Some of a record has left the pool.
@@ -311,19 +353,14 @@ impl Cache {
     /// would keep its transactions in memory meanwhile.
     pub(super) fn demote_departed(&mut self, catalog: &Catalog, now: Moment) {
         self.give_up_unsaved(now);
-        for leaving in &mut self.leaving {
-            while let is_due = leaving.due_at() <= now
-                && (is_due || leaving.is_full())
-                && let Some(slot) = leaving.end_oldest()
-            {
-                if let Some(held) = self.held.get_mut(&slot).filter(|_| !is_due) {
-                    held.new_until = now;
-                }
-                self.departed.push(slot);
+        for (slot, is_early) in self.leaving.take_ended(now) {
+            if let Some(held) = self.held.get_mut(&slot).filter(|_| is_early) {
+                held.new_until = now;
             }
+            self.departed.push(slot);
         }
         while let Some(slot) = self.departed.pop() {
-            if let Some(held) = self.held.get(&slot).filter(|held| held.bytes == 0)
+            if let Some(held) = self.held.get(&slot).filter(|held| held.place.is_none())
                 && catalog[slot].state == State::Waiting
             {
                 self.hold(catalog.rank(slot), held.shown.clone(), false, false, now);
@@ -418,9 +455,12 @@ impl Cache {
 
     fn take(&mut self, rank: Rank) -> Option<Held> {
         let held = self.held.remove(&rank.1)?;
-        let order = if held.bytes == 0 { &mut self.pooled } else { &mut self.waiting };
-        order.remove(&rank);
-        self.waiting_bytes -= held.bytes as usize;
+        if let Some((can_climb, place)) = held.place {
+            self.waiting.remove(&rank);
+            self.room(can_climb).remove(rank, place);
+        } else {
+            self.pooled.remove(&rank);
+        }
         Some(held)
     }
 
