@@ -8,27 +8,21 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-783 of 917 are fixed, and 10 are physical limits.
+792 of 917 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves. ([Details](abandonarmed-and-a-kill-lose-a-fired-justice.md))
 - A lone node's backup that begins just as a call is written can claim that call without having it. Once it is restored, a later backup with no further call is skipped, so restore the newest first. ([Details](backup-claims-a-write-that-it-lacks.md))
 - If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves. ([Details](new-leader-disarms-a-fired-justice.md))
-- A child that is sent again after its remembered parent was forgotten counts as a new call, and can end later records. ([Details](repeat-without-its-remembered-parent-is-a-new-call.md))
-- After over 64 bumps, the first ladder ends the latest if it is sent again. ([Details](resent-ladder-ends-its-bump-after-64.md))
 - Between a loss and its restore, a package that is sent again can end a new arming for good. Arm again after the restore. ([Details](resent-package-ends-an-arming-before-the-restore.md))
 - After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
 - A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
-- Two accounts' ladders for one commitment outbid each other if their lists of parents differ. ([Details](accounts-bid-for-one-commitment.md))
 - A member that is cut off from its group pays the top rung of a ladder that was abandoned meanwhile. ([Details](cut-off-member-pays-an-abandoned-ladder.md))
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
 - A group without a leader does not outbid a ladder's rival until the deadline, so a cheap rival can confirm. ([Details](leaderless-ladder-loses-to-a-cheap-rival.md))
 - At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
-- A member that missed over 64 bumps of a payment offers that payment again with its child. ([Details](member-that-missed-many-bumps-offers-a-beaten-payment.md))
-- A superseded ladder that is sent again outbids the package that superseded it. ([Details](resent-ladder-outbids-its-own-bump.md))
-- In a group, a ladder that is sent again can pay for a rival that another ladder is about to pay for. ([Details](resent-ladder-pays-for-a-rival-again.md))
 - A restore fires the backup's timed closes, although their states may have been revoked since. ([Details](restore-publishes-a-revoked-state.md))
 - A restore can revive a disarmed record that was backed up before it was given its `funding`. ([Details](restore-revives-a-record-from-before-its-funding.md))
 - A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
@@ -48,7 +42,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A full relay shows a saved payment's coin as unspent once only its child has been replaced. ([Details](full-relay-hides-a-payment-whose-child-lost.md))
 - A quiet gateway stays `ok` after its members were given certificates that it does not trust, and then fails at the first burst of calls. After a renewal, run `ferro gateway --check`. ([Details](gateway-is-ok-on-its-old-connections.md))
 - A gateway with accounts and only the members' wallet password is healthy, although every account's call gets -28. ([Details](gateway-is-ok-while-no-account-can-call.md))
-- At a gateway, a delayed call can bring back a package's earlier deadline and label. ([Details](late-call-undoes-a-packages-deadline.md))
 - After a wipe, one account's watch makes `listspends` accept another's old cursor, and miss its spends. Watch everything again after a loss. ([Details](one-accounts-watch-validates-anothers-lost-cursor.md))
 - A relay that is paused while it starts, and waits for a silent builder, can answer from its old tip when it wakes. Restart a node that was suspended before it was ready. ([Details](pause-during-a-start-goes-unnoticed.md))
 - `ferro-status` counts penalties that the node has lost, and the plugin cannot arm them again. ([Details](plugin-status-counts-lost-penalties.md))
@@ -88,9 +81,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
 - With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
-- A ladder whose fee coin was lately refused for its fee goes on climbing after its commitment has confirmed. ([Details](remembered-parent-changes-a-ladders-goal.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
-- Arming again without `funding` takes a record out of its channel, so `abandonarmed` misses it. Always pass `funding`. ([Details](repeat-takes-a-record-out-of-its-channel.md))
 - A restore can offer a state that had fired, beside a higher one of its slot. ([Details](restore-brings-back-a-fired-lower-state.md))
 - A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses. ([Details](saturated-builder-does-not-recover.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
@@ -210,11 +201,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [repeat-of-a-ladder-ends-its-bump](repeat-of-a-ladder-ends-its-bump.md) | 1 | lost data | fixed |
 | [repeat-of-a-payment-ends-a-fired-justice](repeat-of-a-payment-ends-a-fired-justice.md) | 1 | lost data | fixed |
 | [repeat-overwrites-the-lighter-witness](repeat-overwrites-the-lighter-witness.md) | 1 | lost data | fixed |
-| [repeat-without-its-remembered-parent-is-a-new-call](repeat-without-its-remembered-parent-is-a-new-call.md) | 1 | lost data | **open** |
+| [repeat-without-its-remembered-parent-is-a-new-call](repeat-without-its-remembered-parent-is-a-new-call.md) | 1 | lost data | fixed |
 | [repeated-payment-ends-an-armed-sweep](repeated-payment-ends-an-armed-sweep.md) | 1 | lost data | fixed |
 | [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) | 1 | lost data | fixed |
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
-| [resent-ladder-ends-its-bump-after-64](resent-ladder-ends-its-bump-after-64.md) | 1 | lost data | **open** |
+| [resent-ladder-ends-its-bump-after-64](resent-ladder-ends-its-bump-after-64.md) | 1 | lost data | fixed |
 | [resent-package-ends-an-arming-before-the-restore](resent-package-ends-an-arming-before-the-restore.md) | 1 | lost data | **open** |
 | [restart-forgets-that-calls-settle-a-merge](restart-forgets-that-calls-settle-a-merge.md) | 1 | lost data | **open** |
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
@@ -345,7 +336,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [packages-are-taken-for-watches](packages-are-taken-for-watches.md) | 1 | crash or hang | fixed |
 | [reorganization-never-ends](reorganization-never-ends.md) | 1 | crash or hang, broken promise | fixed |
 | [abandonarmed-frees-a-slot-whose-state-is-public](abandonarmed-frees-a-slot-whose-state-is-public.md) | 1 | broken promise | fixed |
-| [accounts-bid-for-one-commitment](accounts-bid-for-one-commitment.md) | 1 | broken promise | **open** |
+| [accounts-bid-for-one-commitment](accounts-bid-for-one-commitment.md) | 1 | broken promise | fixed |
 | [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | fixed |
 | [armed-ladders-bid-against-each-other](armed-ladders-bid-against-each-other.md) | 1 | broken promise | fixed |
 | [backfilling-node-blinds-a-lightning-node](backfilling-node-blinds-a-lightning-node.md) | 1 | broken promise | fixed |
@@ -396,14 +387,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [local-pin-silences-a-builders-own-package](local-pin-silences-a-builders-own-package.md) | 1 | broken promise | fixed |
 | [lone-node-cannot-settle-an-abandonment](lone-node-cannot-settle-an-abandonment.md) | 1 | broken promise | **open** |
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
-| [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | **open** |
+| [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
-| [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | **open** |
-| [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | **open** |
+| [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | fixed |
+| [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | fixed |
 | [restore-publishes-a-revoked-state](restore-publishes-a-revoked-state.md) | 1 | broken promise | **open** |
 | [restore-revives-a-record-from-before-its-funding](restore-revives-a-record-from-before-its-funding.md) | 1 | broken promise | **open** |
 | [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | **open** |
@@ -531,7 +522,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [known-bump-supersedes-nothing-in-a-restore](known-bump-supersedes-nothing-in-a-restore.md) | 2 | wrong answer | fixed |
 | [lack-of-descriptors-passes-for-damage](lack-of-descriptors-passes-for-damage.md) | 2 | wrong answer | fixed |
 | [ladder-is-called-unconnected](ladder-is-called-unconnected.md) | 2 | wrong answer | fixed |
-| [late-call-undoes-a-packages-deadline](late-call-undoes-a-packages-deadline.md) | 2 | wrong answer | **open** |
+| [late-call-undoes-a-packages-deadline](late-call-undoes-a-packages-deadline.md) | 2 | wrong answer | fixed |
 | [late-leaders-repeat-confirms-the-wrong-rung](late-leaders-repeat-confirms-the-wrong-rung.md) | 2 | wrong answer | fixed |
 | [ldk-example-skips-blocks](ldk-example-skips-blocks.md) | 2 | wrong answer | fixed |
 | [listing-ends-early](listing-ends-early.md) | 2 | wrong answer | fixed |
@@ -733,12 +724,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [refusal-of-an-old-rung-raises-the-new-one](refusal-of-an-old-rung-raises-the-new-one.md) | 2 | broken promise | fixed |
 | [relay-refuses-rescues-once-its-link-is-back](relay-refuses-rescues-once-its-link-is-back.md) | 2 | broken promise | **open** |
 | [reloaded-balancer-keeps-wallets-on-a-failed-server](reloaded-balancer-keeps-wallets-on-a-failed-server.md) | 2 | broken promise | **open** |
-| [remembered-parent-changes-a-ladders-goal](remembered-parent-changes-a-ladders-goal.md) | 2 | broken promise | **open** |
+| [remembered-parent-changes-a-ladders-goal](remembered-parent-changes-a-ladders-goal.md) | 2 | broken promise | fixed |
 | [renewal-that-leaves-its-authority-is-taken](renewal-that-leaves-its-authority-is-taken.md) | 2 | broken promise | fixed |
 | [renewal-with-an-address-as-a-name-is-taken](renewal-with-an-address-as-a-name-is-taken.md) | 2 | broken promise | **open** |
 | [repeat-hides-a-beaten-payment](repeat-hides-a-beaten-payment.md) | 2 | broken promise | fixed |
 | [repeat-hides-a-remainder-from-its-abandonment](repeat-hides-a-remainder-from-its-abandonment.md) | 2 | broken promise | fixed |
-| [repeat-takes-a-record-out-of-its-channel](repeat-takes-a-record-out-of-its-channel.md) | 2 | broken promise | **open** |
+| [repeat-takes-a-record-out-of-its-channel](repeat-takes-a-record-out-of-its-channel.md) | 2 | broken promise | fixed |
 | [rescue-is-dropped-as-junk](rescue-is-dropped-as-junk.md) | 2 | broken promise | fixed |
 | [reserve-saves-no-fee-bump](reserve-saves-no-fee-bump.md) | 2 | broken promise | fixed |
 | [restart-beside-a-dead-member-stops-timed-closes](restart-beside-a-dead-member-stops-timed-closes.md) | 2 | broken promise | limit |

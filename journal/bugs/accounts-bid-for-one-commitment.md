@@ -1,15 +1,11 @@
 # accounts-bid-for-one-commitment
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `two_accounts_do_not_bid_against_each_other_for_one_commitment`, `two_accounts_ladders_for_one_commitment_do_not_fight`
-- **Tests:** none
-
-## Known issue
-
-Two accounts' ladders for one commitment outbid each other if their lists of parents differ.
+- **Tests:** `two_accounts_ladders_with_one_goal_are_no_rivals_whatever_else_they_list`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ Both partners of a channel are accounts of one node, and each leaves a ladder on
 
 ## Cause
 
-`has_same_goal` compares all members, and not the anchored parents that are the goal (saved/src/ladder/fellows.rs). Proven by the control, which differs only in that list. A side member or a grandparent in one list would do the same. One cure: compare the sets that `Awaited::of` gives. Accounts are new since f7429a71.
+Two ladders had the same goal only if all their members were the same. Accounts are new since f7429a71.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+They have the same goal if they await the same anchored parents, which is what the ladder's own rule goes by.
+
+## Cost
+
+That set is worked out for both ladders whenever two accounts' rungs meet.

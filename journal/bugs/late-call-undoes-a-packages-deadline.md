@@ -1,15 +1,11 @@
 # late-call-undoes-a-packages-deadline
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `a_late_call_does_not_undo_a_packages_new_deadline`, `late_call_does_not_move_a_later_packages_deadline`
-- **Tests:** none
-
-## Known issue
-
-At a gateway, a delayed call can bring back a package's earlier deadline and label.
+- **Tests:** `a_late_call_changes_nothing_that_a_later_one_has_said`, `a_parked_repeat_brings_its_new_label_into_the_log`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ At a gateway, `submitpackage` with deadline 500 is held up and gets -20. Its rep
 
 ## Cause
 
-`saved/src/calls/horizon.rs` compares only a ladder's deadline. Proven by the control. Compare the memos too, as an arming does. `saved/src/calls/member/parking.rs` has the same omission. f7429a71 has no such deadlines.
+The test for a late call compared only a ladder's deadline. The test for a parked repeat had the same omission, and so dropped a new label. f7429a71 has no such deadlines.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+Both ask [the one function](../wishes.md) that says whether a call changes anything.
+
+## Cost
+
+A gateway sends such a call again if it is sure that no try has landed, and otherwise answers -20.

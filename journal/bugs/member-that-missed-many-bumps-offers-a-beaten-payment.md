@@ -1,15 +1,11 @@
 # member-that-missed-many-bumps-offers-a-beaten-payment
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on records at the limits
 - **Cases:** `beaten_payment_is_not_offered_by_a_member_that_missed_many_bumps`, `beaten_payment_is_not_offered_after_many_bumps_at_a_restarted_node`
-- **Tests:** none
-
-## Known issue
-
-A member that missed over 64 bumps of a payment offers that payment again with its child.
+- **Tests:** `a_child_notes_its_beaten_parent_before_the_records_that_tell_of_that_are_forgotten`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A payment has a child that was saved apart. The wallet replaces the payment 100 
 
 ## Cause
 
-Each member works out `beaten` by itself, when it reconciles the child, from the superseded record (saved/src/reconciler/beaten.rs, and 53 for the local write). A member that starts applies the whole log before it reconciles anything, and a busy lone node reaches the child last. By then that record is forgotten (saved/src/catalog/mod.rs). That is by reading, and the controls agree. One cure: note `beaten` in the descendants when the bump is applied, or forget no superseded record while an unjudged record has it as an ancestor. f7429a71 does it too.
+A child learns that its ancestor is beaten from the superseded record, when it is next reconciled. A member that starts applies the whole log first, and a busy lone node reaches the child last. By then the cap on superseded records had taken that record. The quota for ended records could do the same. f7429a71 does it too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+Before a cap or a quota forgets an ended record, [every wanted record with an ancestor on one of its coins notes what is beaten](../wishes.md#what-a-cap-has-forgotten). If one cannot be read, the ended record stays for now.
+
+## Cost
+
+One look in the index for each coin of a forgotten record, and a read of each such descendant.

@@ -1,15 +1,11 @@
 # remembered-parent-changes-a-ladders-goal
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `a_remembered_fee_coin_leaves_a_ladder_its_goal`
-- **Tests:** none
-
-## Known issue
-
-A ladder whose fee coin was lately refused for its fee goes on climbing after its commitment has confirmed.
+- **Tests:** `neither_a_remembered_parent_nor_one_that_a_repeat_leaves_out_changes_a_goal`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ The payment that makes a ladder's fee coin was once refused for its fee, and got
 
 ## Cause
 
-`saved/src/calls/pairing.rs` puts the remembered transaction among the parents, and `saved/src/calls/draft.rs` works out the goal from the longer list. Proven by the listing. Fix the goal before pairing. f7429a71 has no goals.
+The goal was worked out after the remembered transactions had been put among the parents. f7429a71 has no goals.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+It is worked out from the call's own parents. [A repeat](../wishes.md) changes it only by `rung_is_goal`, whichever parents it lists.
+
+## Cost
+
+None.

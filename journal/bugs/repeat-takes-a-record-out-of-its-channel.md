@@ -1,15 +1,11 @@
 # repeat-takes-a-record-out-of-its-channel
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `arming_again_keeps_the_records_channel`, `an_arming_that_is_repeated_stays_with_its_channel`
-- **Tests:** none
-
-## Known issue
-
-Arming again without `funding` takes a record out of its channel, so `abandonarmed` misses it. Always pass `funding`.
+- **Tests:** `arming_again_keeps_the_records_channel`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A close is armed with `funding`, and armed again with a slot but without it. `li
 
 ## Cause
 
-`Armed::follow` (saved/src/watch/armed.rs) keeps all but `funding`. Keep that too, or say that a repeat drops it. The cause is read.
+An arming had its own list of what a repeat keeps, and `funding` was not on it.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+Armings and records [keep the same particulars](../wishes.md), by one function.
+
+## Cost
+
+A repeat cannot take a record out of its channel. That takes an abandonment.

@@ -1,15 +1,11 @@
 # repeat-without-its-remembered-parent-is-a-new-call
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `a_child_that_is_sent_again_without_its_remembered_parent_is_a_repeat`, `a_ladder_that_is_sent_again_without_its_remembered_parent_gets_its_new_deadline`, `resent_ladder_ends_no_bump_although_its_parent_was_remembered`
-- **Tests:** none
-
-## Known issue
-
-A child that is sent again after its remembered parent was forgotten counts as a new call, and can end later records.
+- **Tests:** `a_child_that_comes_again_without_its_remembered_parent_is_a_repeat`, `a_repeat_that_adds_a_parent_takes_its_records_place_in_a_restore_too`, `a_batch_of_one_wish_leaves_one_record_with_all_its_members`, `a_repeat_changes_only_what_it_says_anew`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A wallet sends a parent, which is refused for its fee, and then its child with a
 
 ## Cause
 
-`saved/src/calls/pairing.rs` and `:95` make a remembered parent a member, so a record's identity depends on what the node happened to remember. The same call then makes a second record, which counts as a first call (`saved/src/repeats.rs`). Proven by the control. Keep a paired parent as an ancestor, or leave it out of the identity. f7429a71 loses the armed fallback too.
+A record was known by all its members, and a remembered parent became one. So whether a call was a repeat depended on what the node happened to remember, or the wallet to list. f7429a71 loses the armed fallback too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[A submission is known by its childless transactions, or its rungs](../wishes.md), and its record has the members of all its calls.
+
+## Cost
+
+Two more looks in the index for each call. Abandoning a parent now ends a child that any call has sent with it. No format changes.

@@ -1,15 +1,11 @@
 # resent-ladder-ends-its-bump-after-64
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of d8508d99, on records at the limits
 - **Cases:** `an_old_ladder_that_is_sent_again_ends_no_bump_however_many_there_were`
-- **Tests:** none
-
-## Known issue
-
-After over 64 bumps, the first ladder ends the latest if it is sent again.
+- **Tests:** `a_forgotten_ladder_that_is_sent_again_ends_no_bump`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A wallet bumps a ladder 70 times, and its first ladder is then sent again, as fr
 
 ## Cause
 
-The first ladder is forgotten after 64 successors (saved/src/supersede.rs), so its repeat is a first call, and its top of 30,000 is compared with the latest's *first* rung. That is by reading. It is the form that repeat-of-a-ladder-ends-its-bump lists under Cost. Keep eight bytes of each forgotten record's id until its coins are spent, or let no ladder supersede one with a dearer top once its coins have had a record forgotten. f7429a71 does it after 10 bumps too.
+The first ladder was forgotten after 64 successors, so its repeat was a first call, and its top was compared with the latest ladder's first rung. f7429a71 does it after 10 bumps too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A ladder that the cap would have forgotten, had it been sent before, [must be acceptable on its first rung](../wishes.md#what-a-cap-has-forgotten). Nor does it end anything while an open rival of its owner has a dearer top.
+
+## Cost
+
+After 64 bumps with nothing confirmed, a new ladder whose top is no higher than theirs must outbid the shown rung with its first. Lowering the top then takes an abandonment.

@@ -1,15 +1,11 @@
 # resent-ladder-outbids-its-own-bump
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `a_resent_ladder_does_not_outbid_the_package_that_superseded_it`
-- **Tests:** none
-
-## Known issue
-
-A superseded ladder that is sent again outbids the package that superseded it.
+- **Tests:** `a_superseded_ladder_that_is_sent_again_does_not_outbid_its_bump`, `a_repeat_changes_only_what_it_says_anew`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A ladder of 1,000 and 900,000 sat is superseded by its wallet's package of 3,000
 
 ## Cause
 
-saved/src/calls/draft.rs picks the rung first, and takes the wallet's own package for a rival to outbid. The next check then tests that dearer rung, which passes. The cause is read, and the control isolates it. Refuse the repeat of a superseded ladder, or leave it ended, while any wanted record of its owner double-spends it. In f7429a71 the repeat pays that rung even when the bump is a ladder.
+The call picked its rung first, and took the wallet's own package for a rival. The guard against reviving a superseded ladder then tested that dearer rung, which passed. The guard also looked only under one coin of the ladder, which a bump need not spend. In f7429a71 the repeat pays that rung even when the bump is a ladder.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+While a later open record of its owner double-spends it, a superseded ladder [is judged on the rung that it last showed](../wishes.md), before any is picked.
+
+## Cost
+
+Such a call reads its owner's later rivals. To go back to the ladder still takes an abandonment of the bump.

@@ -1,15 +1,11 @@
 # resent-ladder-pays-for-a-rival-again
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `one_ladder_pays_for_a_rival_although_the_other_is_sent_again`
-- **Tests:** none
-
-## Known issue
-
-In a group, a ladder that is sent again can pay for a rival that another ladder is about to pay for.
+- **Tests:** `one_ladder_pays_for_a_rival_whichever_call_meets_its_climb`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ Two ladders of a group pay for one parent, and a rival replaces it. One is picke
 
 ## Cause
 
-A call ignores the payer (`payments: None`, saved/src/calls/draft.rs), and `propose_climbs` logs the granted climb without asking whether its rivals have gone since (saved/src/calls/member/climbing.rs). That is by reading. One cure: when a call replaces rivals (saved/src/calls/apply.rs), drop the wishes that were granted for them. Or let a repeat succeed as `waiting` while another ladder pays. In f7429a71 both paid even without the repeat.
+A call ignored the ladder that the leader had picked to pay, and the leader logged that climb without asking whether its rivals had gone since. In f7429a71 both paid even without the repeat.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A repeat succeeds as `waiting` while another ladder pays for its rival. A new ladder must be judged at once, so it pays, and the leader then drops the climb that it had granted for that rival.
+
+## Cost
+
+A new ladder that arrives while the other's climb is being committed still pays too. That takes one round trip, where the roll call took up to 600 ms.

@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `timeline`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `wish`, `timeline`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `shared` | The large undone ancestors, once for all records. |
@@ -97,6 +97,7 @@ mod trimmer;
 mod wakeups;
 mod watch;
 mod watching;
+mod wish;
 mod work_queue;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -21,7 +21,7 @@ use super::stamps::Timestamp;
 /// Every review may try every rung. Sixty-four that each pay half as much again span all the coins.
 pub(super) const MAX_RUNGS: usize = 64;
 
-/// Names a package, a ladder or an abandonment in the same way on every node. A repeat has the same.
+/// Names a package, a ladder or an abandonment in the same way on every node. A repeat has the same, unless it adds a member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PackageId(pub u64);
 
@@ -278,11 +278,6 @@ impl Record {
         PackageId(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
     }
 
-    /// Whether one of the two calls repeats the other.
-    pub(super) fn is_same(&self, other: &Self) -> bool {
-        self.identity() == other.identity()
-    }
-
     /// Whether a pool has judged it as it stands. Only such a record ends others.
     pub(super) fn is_of_a_call(&self) -> bool {
         !self.is_remainder && self.fuse.as_ref().is_none_or(|fuse| fuse.is_judged)
@@ -526,8 +521,8 @@ impl Record {
         }
     }
 
-    /// What a repeat has in common with it: not the order of members, witnesses or the deadline.
-    fn identity(&self) -> SmallVec<[u8; 128]> {
+    /// What its id is a hash of: its owner and its txids, whatever the order of its members.
+    pub(super) fn identity(&self) -> SmallVec<[u8; 128]> {
         let mut txids: SmallVec<[Txid; 4]> = self.names().collect();
         txids[..self.members.len()].sort_unstable();
         let mut bytes: SmallVec<_> = smallvec![self.rungs().len() as u8, self.members.len() as u8];

@@ -19,6 +19,7 @@ use super::record::{Record, RecordKind, Submitter};
 use super::settings::SavedSettings;
 use super::shared::SharedAncestors;
 use super::supersede::supersedes;
+use super::wish::Wish;
 use crate::{Claim, StorageError};
 
 /// A record takes in no more ancestors once they would make this much. It borrows the rest.
@@ -191,16 +192,22 @@ impl Records {
         })
     }
 
-    /// The records that have the same members as this one. Only a group's member can have two: a logged one
+    /// The records that are [the same](Record::is_same) as this one. Only a group's member can have two: a logged one
     /// and a parked one.
     pub(super) fn copies_of(
         &self,
         record: &Record,
     ) -> Result<Vec<(RecordSlot, Arc<Record>)>, StorageError> {
         let id = LazyCell::new(|| record.id());
-        let txid = record.names().last().expect("every record has a name");
-        let found = self.named(txid, |entry| entry.id == *id);
+        let found = match Wish::of(record) {
+            Some(wish) => Vec::from_iter(self.named(wish.name(), |it| it.may_be_of(&wish))),
+            None => {
+                let txid = record.names().last().expect("every record has a name");
+                self.named(txid, |entry| entry.id == *id).collect()
+            }
+        };
         found
+            .into_iter()
             .filter(|read| read.as_ref().map_or(true, |(_, other)| other.is_same(record)))
             .collect()
     }

@@ -99,10 +99,22 @@ impl Reconciler {
     }
 
     /// Stops a loop of bumps from filling the disk with superseded records.
-    pub(super) fn forget_surplus(&mut self, Judged { slot, record, .. }: &Judged) {
+    pub(super) fn forget_surplus(
+        &mut self,
+        Judged { slot, record, .. }: &Judged,
+        chain: &dyn ChainView,
+    ) {
         for slot in self.records.catalog.surplus_beside(*slot, record) {
-            self.end(slot, self.records.get(slot).ok().as_deref(), Ending::Superseded);
+            self.forget_early(slot, chain);
         }
+    }
+
+    /// Forgets an ended record that blocks have not buried, unless a descendant cannot be read to note what it has beaten.
+    /// Returns whether it has.
+    pub(super) fn forget_early(&mut self, slot: RecordSlot, chain: &dyn ChainView) -> bool {
+        let record = self.records.get(slot).ok();
+        let is_told = record.as_ref().is_none_or(|it| self.hand_down_beaten(it, chain).is_ok());
+        is_told.then(|| self.forget(slot, record.as_deref())).is_some()
     }
 
     /// Takes an idle record out of the courier's hands, and stops its ladder.

@@ -87,7 +87,7 @@ impl Schedule {
             work += bury(WORK_PER_SLICE.saturating_sub(work), reconciler, cx);
             reconciler.records.sweep_shared(now);
         }
-        self.trimmer.run_slice(reconciler, cx.clock);
+        self.trimmer.run_slice(reconciler, cx);
         if !reconciler.scanner.is_reading() {
             reconciler.review_risks(cx);
         }

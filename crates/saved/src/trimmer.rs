@@ -9,6 +9,7 @@ use std::time::Duration;
 use ferro_wire::{Clock, Moment};
 
 use super::catalog::{Catalog, RecordSlot};
+use super::context::Context;
 use super::reconciler::Reconciler;
 use super::record::Submitter;
 use super::stamps::Timestamp;
@@ -39,7 +40,8 @@ impl Trimmer {
         if is_over { self.next_at } else { Moment::NEVER }
     }
 
-    pub(super) fn run_slice(&mut self, reconciler: &mut Reconciler, clock: Clock) {
+    pub(super) fn run_slice(&mut self, reconciler: &mut Reconciler, cx: &Context<'_>) {
+        let clock = cx.clock;
         if self.ageing.0 <= clock.now {
             let next = (clock.now + KEPT, reconciler.records.store.stamps.highest());
             self.old = std::mem::replace(&mut self.ageing, next).1;
@@ -55,7 +57,9 @@ impl Trimmer {
                 if count == RECORDS_PER_SLICE {
                     return self.next_at = clock.now;
                 }
-                reconciler.forget(slot, reconciler.records.get(slot).ok().as_deref());
+                if !reconciler.forget_early(slot, cx.chain) {
+                    break;
+                }
                 count += 1;
             }
         }

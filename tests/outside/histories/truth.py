@@ -171,7 +171,7 @@ class Truth:
         """The node has acknowledged it in `c`, and no call can have ended that."""
         if c["is"] != "ack" or c["t"] > since:
             return False
-        names = list(c["maybe"]) + [tuple(c.get("funding") or ())]
+        names = [name for d in self.same_calls(c) for name in d["maybe"]] + [tuple(c.get("funding") or ())]
         if any(e["end"] > c["t0"] and e["t0"] < until for name in names for e in self.ends[c["node"], name]):
             return False
         return not any(txid in d["maybe"] or self.rivals(txid) & d["maybe"] for d in self.bumps(c, until))

@@ -84,7 +84,7 @@ pub(super) fn admit(
             // The builders still have those, and another ladder may reach them first.
             let replaced = accepted.replaced.iter().map(Tx::txid);
             let rivals = replaced.filter(|txid| body.record.find(txid).is_none());
-            reconciler.ladders.doubts.payments.note(&body.record, rivals, cx.clock.now);
+            reconciler.ladders.doubts.payments.hand_over(|| body.record.id(), rivals, cx.clock.now);
             Ok(reply(Ok(accepted)))
         }
         Then::Abandon => Ok(Reply::Abandoned(Ok(()))),

@@ -88,7 +88,12 @@ impl Saving {
                     (&now.relations, now.record_state.is_idle())
                         == (relations, record_state.is_idle())
                 }),
-            _ => horizon.relations(&body.record, reconciler, cx).is_ok_and(|now| now == *relations),
+            _ => {
+                matches!(reconciler.records.with_all_members(&body.record), Ok(None))
+                    && horizon
+                        .relations(&body.record, reconciler, cx)
+                        .is_ok_and(|now| now == *relations)
+            }
         };
         let names = |saves: &[Save]| {
             Vec::from_iter(saves.iter().map(|save| (save.body.record.id(), save.repeats)))

@@ -80,9 +80,8 @@ impl Lateness {
         Ok(match live_copy {
             // A router that has lost a reply sends the call again, and so meets its own record.
             Some(copy) if survey.is_copy_later => {
-                let moves_deadline =
-                    record.deadline_height() != records.get(copy)?.deadline_height();
-                (moves_deadline || ends_later || !survey.ends.is_empty()).then_some(Self::Repeated)
+                let changes = record.changes(&*records.get(copy)?);
+                (changes || ends_later || !survey.ends.is_empty()).then_some(Self::Repeated)
             }
             None if survey.ended_by.is_some() => Some(Self::Ended),
             _ if survey.contests_later && record.fuse.is_none() && !record.is_remainder => {

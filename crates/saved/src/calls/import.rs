@@ -8,9 +8,7 @@ use std::collections::BTreeSet;
 
 use ferro_chain::Tx;
 
-use super::draft::{
-    PendingRecord, Then, imported_progress, keep_ancestors, keep_memo, settled_state,
-};
+use super::draft::{PendingRecord, Then, imported_progress, keep_ancestors, settled_state};
 use super::order::is_later_than;
 use super::relations::{Handle, Relations};
 use super::request::ImportOutcome;
@@ -24,7 +22,7 @@ use crate::disk::format::{Body, EncodedTxs, RecordState, Serial};
 use crate::event::Ending;
 use crate::limits::shed_excess;
 use crate::reconciler::Reconciler;
-use crate::record::{Fuse, Record, RecordKind, Terms};
+use crate::record::{Fuse, Record, RecordKind};
 use crate::records::Records;
 use crate::transfer::Import;
 use crate::{Reply, StorageError, Timestamp};
@@ -277,15 +275,11 @@ pub(super) fn take_over(
     // Its node may not have seen the reorganization that gave this one its ancestors.
     let held = records.read(copy)?;
     keep_ancestors(body, &held);
-    keep_memo(&mut body.record, (&held.record, catalog[copy].is_wanted()), cx);
+    body.record.inherit((&held.record, catalog[copy].is_wanted()), cx);
     keep_witnesses(&mut body.record, &held.record, cx);
     shed_excess(&mut body.record);
     if catalog[copy].is_wanted() {
-        body.record.goal = held.record.goal.repeated(body.record.goal);
         body.record.wake_with(&held.record);
-    }
-    if catalog[copy].is_wanted() && catalog[copy].kind == RecordKind::Package {
-        body.record.terms = Terms::Package;
     }
     Ok(())
 }

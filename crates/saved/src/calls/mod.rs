@@ -157,6 +157,9 @@ impl Calls {
         // Another abandonment may name the same rows by another txid.
         let rows = armed.iter().flat_map(|armed| &armed.fired);
         self.line.claim(&mut footprint, rows.flat_map(|it| it.txs.iter().chain(&it.children)));
+        let whole = request.bare_record(submitter);
+        let whole = whole.and_then(|it| reconciler.records.with_all_members(&it).ok()?);
+        self.line.claim(&mut footprint, whole.iter().flat_map(|it| &it.members));
         footprint.caller = Some(submitter);
         let timestamp = reconciler.records.store.stamps.take(cx.clock);
         let is_free = armed.as_ref().is_some_and(|armed| !armed.fired.is_empty());

@@ -16,7 +16,6 @@ use super::remembered::Remembered;
 use super::request::{LadderVerdict, Request};
 use crate::ancestors::pooled_tx;
 use crate::context::Context;
-use crate::ladder::goal::Goal;
 use crate::reconciler::Reconciler;
 use crate::record::Submitter;
 use crate::status::spendable;
@@ -50,6 +49,8 @@ pub(crate) struct Paired {
     pub request: Request,
     /// Those that only some rungs of a ladder descend from, and that so cannot be among its parents.
     pub ancestors: Vec<Tx>,
+    /// How many of the others come before the caller's own.
+    pub added: usize,
     /// Whether it came by `sendrawtransaction`.
     pub is_lone: bool,
     pub submitter: Submitter,
@@ -89,20 +90,24 @@ impl Pairing {
                     shared.retain(|tx| own.contains(tx));
                 }
                 ancestors.retain(|tx| !shared.contains(tx));
-                // A parent that came in another call is no goal.
-                ladder.rung_is_goal |= !shared.is_empty()
-                    && Goal::of(&ladder.parents, &ladder.children, false, cx.chain) == Goal::Rung;
                 let added = put_in_front(shared, &mut ladder.parents);
                 rungs.clone_from(&ladder.children);
                 (added, ladder.parents.clone())
             }
             Request::Abandon(_) | Request::Import(_) => {
-                return Paired { request, ancestors, is_lone: false, submitter, memo: None };
+                return Paired {
+                    request,
+                    ancestors,
+                    added: 0,
+                    is_lone: false,
+                    submitter,
+                    memo: None,
+                };
             }
         };
         let is_lone = is_payment && txs.len() == added + 1;
         self.open.insert(id, OpenCall { submitter, txs, rungs, is_payment, added });
-        Paired { request, ancestors, is_lone, submitter, memo: None }
+        Paired { request, ancestors, added, is_lone, submitter, memo: None }
     }
 
     /// The same, for a package that is only to be judged.

@@ -6,10 +6,10 @@ use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 use ferro_pool::{Accepted, Refusal};
 
-use crate::StorageError;
 use crate::memo::Memo;
-use crate::record::{ArmedRows, Submitter};
+use crate::record::{ArmedRows, Record, Submitter, Terms};
 use crate::transfer::Import;
+use crate::{StorageError, Timestamp};
 
 /// Names calls that a client has sent together. The driver chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -140,6 +140,19 @@ impl ImportOutcome {
             Self::Superseded => "superseded",
             Self::Buried => "buried",
         }
+    }
+}
+
+impl Request {
+    /// A record with nothing but the transactions of a submission.
+    pub(super) fn bare_record(&self, submitter: Submitter) -> Option<Record> {
+        let (members, children) = match self {
+            Self::Submit(submission) => (&submission.txs, &[][..]),
+            Self::Ladder(ladder) => (&ladder.parents, &ladder.children[..]),
+            Self::Abandon(_) | Self::Import(_) => return None,
+        };
+        let terms = Terms::of_children(children, 0);
+        Some(Record { submitter, ..Record::new(Timestamp(0), terms, members[..].into()) })
     }
 }
 

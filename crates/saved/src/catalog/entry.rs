@@ -6,6 +6,7 @@ use crate::disk::format::{Body, RecordState, Serial};
 use crate::record::{PackageId, Record, RecordKind, Submitter};
 use crate::stamps::Timestamp;
 use crate::supersede::{Bid, hash_of, outside_coins, successors_kept};
+use crate::wish::Wish;
 
 /// One record, in 72 bytes.
 #[derive(Clone, Copy, Debug)]
@@ -15,6 +16,8 @@ pub(crate) struct Entry {
     pub(crate) timestamp: Timestamp,
     /// A hash of the coins that it spends and does not create.
     pub(crate) coins: u32,
+    /// See [`Wish::tag`].
+    pub(crate) wish_tag: u8,
     pub(crate) bid: Bid,
     /// See [`successors_kept`].
     pub(crate) successors_kept: u8,
@@ -78,6 +81,7 @@ impl Entry {
             id: record.id(),
             timestamp: record.timestamp,
             coins: hash_of(outside_coins(record)),
+            wish_tag: Wish::of(record).map_or(0, |wish| wish.tag()),
             bid: Bid::of(record),
             successors_kept: successors_kept(record),
             priority: record.priority,
@@ -111,7 +115,11 @@ impl Entry {
         self.is_from_before() || !self.serial.is_logged() && self.is_wanted()
     }
 
-    pub(super) fn is_like(&self, other: &Self) -> bool {
+    pub(crate) fn may_be_of(&self, wish: &Wish) -> bool {
+        (self.submitter, self.wish_tag) == (wish.owner, wish.tag())
+    }
+
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
         let likeness = |entry: &Self| (entry.is_superseded, entry.coins, entry.submitter);
         likeness(self) == likeness(other)
     }

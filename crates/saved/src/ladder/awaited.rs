@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use ferro_chain::{Tx, Txid};
 use ferro_linearize::FeeRate;
 
-use super::fellows::safe_price;
 use super::goal::{Goal, taken_from};
 use crate::ancestors::parents;
 use crate::chain_status::RungOutlook;
@@ -51,6 +50,11 @@ impl Awaited {
         let mut parents = self.family.chunks(1).filter(|tx| self.parents.contains(&tx[0].txid()));
         parents.all(|tx| pays(tx) && pays(&lineage(&self.family, [tx[0].txid()])))
     }
+}
+
+/// A rung that pays more than this makes the next block.
+pub(super) fn safe_price(cx: &Context<'_>) -> FeeRate {
+    if cx.is_builder { cx.pool.next_block_feerate() } else { cx.going_price }
 }
 
 /// What has yet to confirm for a ladder on this rung to have met its goal. `None` if the record is no ladder.

@@ -13,7 +13,7 @@ use ferro_linearize::FeeRate;
 use ferro_pool::{Advice, Reason, Refusal};
 use ferro_wire::courier::Priority;
 
-use super::goal::Goal;
+use super::awaited::{Awaited, safe_price};
 use crate::ancestors::{find_tx, parents, pooled_tx};
 use crate::catalog::Entry;
 use crate::chain_status::RungOutlook;
@@ -54,7 +54,7 @@ impl Fellows<'_> {
         let (mut ahead, mut rungs) = (Vec::new(), BTreeSet::new());
         let mut fellows_parents = BTreeSet::new();
         for txid in others {
-            let Some((fellow, rung)) = self.owner_of(*txid, ladder) else { continue };
+            let Some((fellow, rung)) = self.owner_of(*txid, ladder, cx) else { continue };
             let chunk = cx.pool.key_of(txid).and_then(|key| cx.pool.chunk_feerate(key));
             let priority =
                 Priority::from(chunk.unwrap_or_else(|| feerate_alone(&fellow, rung, cx)));
@@ -103,14 +103,10 @@ impl Fellows<'_> {
     }
 
     /// The fellow of `own` of which this is a rung. It may have confirmed since a builder named it.
-    fn owner_of(self, txid: Txid, own: &Record) -> Option<(Arc<Record>, usize)> {
-        let parents = |it: &Record| BTreeSet::from_iter(it.members.iter().map(Tx::txid));
+    fn owner_of(self, txid: Txid, own: &Record, cx: &Context<'_>) -> Option<(Arc<Record>, usize)> {
+        let goal = |it: &Record| Awaited::of(it, cx).map(|it| BTreeSet::from_iter(it.parents));
         self.search(txid, |ladder| {
-            let has_same_goal = || {
-                [own.goal, ladder.goal] == [Goal::Parents; 2]
-                    && !own.members.is_empty()
-                    && parents(own) == parents(&ladder)
-            };
+            let has_same_goal = || goal(own).is_some_and(|own| Some(own) == goal(&ladder));
             (ladder.submitter == own.submitter || has_same_goal()).then_some(())?;
             let rung = ladder.rungs().iter().position(|rung| rung.child.txid() == txid)?;
             Some((ladder, rung))
@@ -118,8 +114,8 @@ impl Fellows<'_> {
     }
 
     /// Whether this is a rung of a fellow that `own` cannot be meant to bump.
-    pub(super) fn is_another_accounts(self, txid: Txid, own: &Record) -> bool {
-        self.owner_of(txid, own).is_some_and(|(fellow, _)| fellow.submitter != own.submitter)
+    pub(super) fn is_another_accounts(self, txid: Txid, own: &Record, cx: &Context<'_>) -> bool {
+        self.owner_of(txid, own, cx).is_some_and(|(fellow, _)| fellow.submitter != own.submitter)
     }
 
     /// A pooled transaction, or a ladder's. That may be in a builder's pool, and not in this one.
@@ -145,11 +141,6 @@ fn feerate_alone(ladder: &Record, rung: usize, cx: &Context<'_>) -> FeeRate {
     // One that has confirmed has lost its coins, and with them its fee.
     let sum = family.iter().map(|tx| ladder.feerate(tx, cx.chain)).reduce(|sum, it| sum + it);
     sum.map_or_else(|| safe_price(cx), |sum| sum.lower(ladder.feerate(child, cx.chain)))
-}
-
-/// A rung that pays more than this makes the next block.
-pub(super) fn safe_price(cx: &Context<'_>) -> FeeRate {
-    if cx.is_builder { cx.pool.next_block_feerate() } else { cx.going_price }
 }
 
 /// Whether `ladder` has submitted a spender of one of the coins of `other`.

@@ -205,7 +205,7 @@ impl Ladders {
     pub(super) fn check_market(&mut self, cx: &Context<'_>) -> Vec<RecordSlot> {
         self.next_check_at = cx.clock.now + MARKET_CHECK;
         // What makes the next block and what is saved under the floor can differ either way.
-        let price = fellows::safe_price(cx);
+        let price = awaited::safe_price(cx);
         // A builder's pool may have less room than its block.
         let rises = Alarm::RisesTo(
             if cx.is_builder { price.higher(cx.pool.floor()) } else { price }.into(),

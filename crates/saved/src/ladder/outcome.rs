@@ -11,6 +11,8 @@ use super::rule::Reason;
 pub(crate) struct Choice {
     pub rung: usize,
     pub is_acceptable: bool,
+    /// Whether no rung is acceptable, and another ladder is paying for a rival.
+    pub awaits_payment: bool,
     pub(super) reason: Reason,
     /// The move of the market that could change the choice.
     pub alarm: Option<Alarm>,

@@ -63,16 +63,26 @@ impl Payments {
 
     /// Makes a ladder the payer of all `rivals` from now on, unless another is paying for any. Returns whether it has.
     pub fn grant(&mut self, payer: PackageId, rivals: &[Txid], now: Moment) -> bool {
-        if self.has_other_payer(|| payer, rivals, now) {
-            return false;
+        let is_free = !self.has_other_payer(|| payer, rivals, now);
+        if is_free {
+            self.hand_over(|| payer, rivals.iter().copied(), now);
         }
-        let until = now + TO_TAKE_EFFECT;
+        is_free
+    }
+
+    /// Makes a call the payer of the rivals that it has replaced, whoever was about to pay for them.
+    pub fn hand_over(
+        &mut self,
+        payer: impl Fn() -> PackageId,
+        rivals: impl Iterator<Item = Txid>,
+        now: Moment,
+    ) {
+        let (payer, until) = (LazyCell::new(payer), now + TO_TAKE_EFFECT);
         for txid in rivals {
-            self.by_rival.insert(*txid, Payment { payer, until });
-            self.oldest_first.push_back((until, *txid));
+            self.by_rival.insert(txid, Payment { payer: *payer, until });
+            self.oldest_first.push_back((until, txid));
         }
         self.forget_old(now);
-        true
     }
 
     /// Whether a ladder other than this one is paying for any of `rivals`.
@@ -80,7 +90,12 @@ impl Payments {
         self.has_other_payer(|| ladder.id(), rivals, now)
     }
 
-    fn has_other_payer(&self, id: impl Fn() -> PackageId, rivals: &[Txid], now: Moment) -> bool {
+    pub fn has_other_payer(
+        &self,
+        id: impl Fn() -> PackageId,
+        rivals: &[Txid],
+        now: Moment,
+    ) -> bool {
         let ladder = LazyCell::new(id);
         let mut payments = rivals.iter().filter_map(|txid| self.by_rival.get(txid));
         payments.any(|payment| now < payment.until && payment.payer != *ladder)

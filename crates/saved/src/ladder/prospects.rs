@@ -9,8 +9,8 @@ use ferro_pool::blockers::{Blockers, Subject};
 use ferro_pool::{Reason, Refusal};
 use ferro_relay::connected_parts;
 
-use super::awaited::{Awaited, lineage};
-use super::fellows::{Ahead, Fellows, double_spends, safe_price};
+use super::awaited::{Awaited, lineage, safe_price};
+use super::fellows::{Ahead, Fellows, double_spends};
 use super::payments::Payments;
 use super::rule::Prospect;
 use crate::chain_status::Outlook;
@@ -26,7 +26,7 @@ pub(crate) struct Contender<'a> {
     /// These may help to pay for a rung.
     pub siblings: &'a [Tx],
     pub fellows: Fellows<'a>,
-    /// The rivals that ladders are paying for. A call must be answered now, so it waits for none.
+    /// The rivals that ladders are paying for. A first call must be judged now, so it waits for none.
     pub payments: Option<&'a Payments>,
     /// Whether its wallet submits it for the first time, and so means to replace what it double-spends.
     pub is_first_call: bool,
@@ -237,7 +237,7 @@ impl Contender<'_> {
         let ahead = self.fellows.ahead_of(self.record, refusal, cx).filter(|it| !it.has_unknown)?;
         let conflicts = refusal.conflicts.iter().copied();
         let mut conflicts = conflicts
-            .filter(|txid| !self.fellows.is_another_accounts(*txid, self.record))
+            .filter(|txid| !self.fellows.is_another_accounts(*txid, self.record, cx))
             .filter_map(|txid| self.fellows.known_tx(txid, cx));
         let is_bump = self.is_first_call && conflicts.any(|tx| double_spends(self.record, &tx));
         (!is_bump).then(|| Ahead { priority: ahead.priority.min(own.into()), ..ahead })

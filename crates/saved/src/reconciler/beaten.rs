@@ -4,9 +4,11 @@
 //! ancestor, and learns of the bump here. It then waits, as a [remainder](crate::remainder) does.
 
 use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{ChainView, OutPoint, Tx};
+use ferro_pool::blockers::Subject;
 
 use crate::StorageError;
 use crate::catalog::{Catalog, Entry, RecordSlot};
@@ -35,24 +37,38 @@ impl Reconciler {
         // Even if this pool has it, the builders must not be sent it.
         let is_to_be_offered =
             |tx: &&Tx| outlook.rungs.iter().any(|rung| rung.unconfirmed.contains(tx));
-        let mut beaten = record.beaten.to_vec();
-        for ancestor in record.ancestors.iter().filter(is_to_be_offered) {
-            beaten.extend(is_beaten(ancestor, record, records, cx.chain)?.then(|| ancestor.txid()));
-        }
-        for tx in Vec::from_iter(beaten.iter().filter_map(|txid| record.find(txid))) {
-            if is_saved_again(tx, record, records)? {
-                beaten.retain(|txid| *txid != tx.txid());
+        let suspects = record.ancestors.iter().filter(is_to_be_offered);
+        let Some(record) = note_beaten((*slot, record), suspects, records, cx.chain)? else {
+            return Ok(judged);
+        };
+        Ok(Judged { slot: *slot, outlook: Outlook::of(&record, cx.pool, cx.chain), record })
+    }
+
+    /// Has the same noted now wherever an `ended` record tells of it, since that is about to be forgotten. Those records
+    /// may not have had their turn since the bump.
+    pub(crate) fn hand_down_beaten(
+        &mut self,
+        ended: &Record,
+        chain: &dyn ChainView,
+    ) -> Result<(), StorageError> {
+        let coins = BTreeSet::from_iter(ended.submitted_txs().flat_map(Tx::outpoints));
+        let found =
+            coins.iter().flat_map(|coin| self.records.catalog.candidates(Subject::Coin(*coin)));
+        let heirs = found.filter(|(_, it)| {
+            it.is_wanted() && it.has_ancestors && it.submitter == ended.submitter
+        });
+        for slot in BTreeSet::from_iter(heirs.map(|(slot, _)| slot)) {
+            let record = self.records.get(slot)?;
+            let suspects = record.ancestors.iter().filter(|tx| {
+                tx.outpoints().any(|coin| coins.contains(&coin))
+                    && !record.beaten.contains(&tx.txid())
+                    && chain.confirmed_height(&tx.txid()).is_none()
+            });
+            if note_beaten((slot, &record), suspects, &mut self.records, chain)?.is_some() {
+                self.make_due(slot);
             }
         }
-        if *beaten == *record.beaten {
-            return Ok(judged);
-        }
-        let record = Arc::new(Record { beaten: beaten.into(), ..Record::clone(record) });
-        let mut body = records.read(*slot)?;
-        body.record.beaten.clone_from(&record.beaten);
-        records.rewrite(*slot, &body);
-        records.cache.replace(*slot, &record);
-        Ok(Judged { slot: *slot, outlook: Outlook::of(&record, cx.pool, cx.chain), record })
+        Ok(())
     }
 
     /// Whether a bump has beaten one of these ancestors, and the record has yet to be reconciled and note that.
@@ -74,6 +90,33 @@ impl Reconciler {
         }
         Ok(false)
     }
+}
+
+/// Adds those of `suspects` that are beaten, and takes away what is saved again. Returns the record if it has changed.
+fn note_beaten<'a>(
+    (slot, record): (RecordSlot, &Record),
+    suspects: impl Iterator<Item = &'a Tx>,
+    records: &mut Records,
+    chain: &dyn ChainView,
+) -> Result<Option<Arc<Record>>, StorageError> {
+    let mut beaten = record.beaten.to_vec();
+    for ancestor in suspects {
+        beaten.extend(is_beaten(ancestor, record, records, chain)?.then(|| ancestor.txid()));
+    }
+    for tx in Vec::from_iter(beaten.iter().filter_map(|txid| record.find(txid))) {
+        if is_saved_again(tx, record, records)? {
+            beaten.retain(|txid| *txid != tx.txid());
+        }
+    }
+    if *beaten == *record.beaten {
+        return Ok(None);
+    }
+    let record = Arc::new(Record { beaten: beaten.into(), ..record.clone() });
+    let mut body = records.read(slot)?;
+    body.record.beaten.clone_from(&record.beaten);
+    records.rewrite(slot, &body);
+    records.cache.replace(slot, &record);
+    Ok(Some(record))
 }
 
 /// Whether a later call than that of `descendant` has superseded a record by double-spending `tx`, no wanted record has

@@ -89,6 +89,11 @@ impl Act {
         }
     }
 
+    /// The same wish with all its members.
+    fn with_parent(self) -> Self {
+        if let Self::Lone(fee_sat) = self { Self::Package(fee_sat) } else { self }
+    }
+
     fn is_open_on(self, node: &Rig) -> bool {
         let names: BTreeSet<Txid> = match self.request() {
             Request::Submit(it) => it.txs.iter().map(Tx::txid).collect(),
@@ -145,17 +150,28 @@ impl World {
         let mut judged = [0; 2];
         for (at, made) in self.made.iter().enumerate() {
             let is_open = made.act.is_open_on(node);
-            let may_end =
-                |later: &Made| later.act.ends(made.act) && !self.must_repeat(later.act, at);
+            // A child has the parent that any call has given it.
+            let whole = made.act.with_parent();
+            let may_be_whole = self.made.iter().any(|other| other.act == whole);
+            let may_end = |later: &Made| {
+                (later.act.ends(made.act) || may_be_whole && later.act == Act::AbandonParent)
+                    && !self.must_repeat(later.act, at)
+            };
             let story = || format!("seed {seed}, call {at}: {:?}", self.made);
             if made.act == Act::AbandonParent {
                 continue;
             }
             if made.is_acknowledged && !self.made[at..].iter().any(may_end) {
-                assert!(is_open, "it is lost: {}", story());
+                assert!(
+                    is_open || may_be_whole && whole.is_open_on(node),
+                    "it is lost: {}",
+                    story()
+                );
                 judged[0] += 1;
             }
-            let mut saves = (0..self.made.len()).filter(|other| self.made[*other].act == made.act);
+            let mut saves = (0..self.made.len()).filter(|other| {
+                self.made[*other].act == made.act || self.made[*other].act.with_parent() == made.act
+            });
             // A child goes on by itself when only its parent is replaced.
             let was_made = |act| self.made.iter().any(|made| made.act == act);
             let may_be_left = was_made(Act::Payment)
@@ -178,11 +194,7 @@ impl World {
     /// Whether the `nth` call may repeat one from before `at`. It then ends nothing that came in between.
     fn may_repeat(&self, nth: usize, at: usize) -> bool {
         let act = self.made[nth].act;
-        // What a payment leaves of a package is the same as its child alone.
-        let is_same = |made: &Made| {
-            made.act == act
-                || matches!(act, Act::Lone(fee_sat) if made.act == Act::Package(fee_sat))
-        };
+        let is_same = |made: &Made| made.act.with_parent() == act.with_parent();
         let abandons = |made: &Made| {
             made.is_acknowledged && made.act == Act::AbandonParent && made.act.ends(act)
         };

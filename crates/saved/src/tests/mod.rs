@@ -28,6 +28,7 @@ mod salvage;
 mod samples;
 mod scenarios;
 mod strangers;
+mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -19,6 +19,7 @@ use crate::limits;
 use crate::memo::Memo;
 use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Record, Submitter, Terms};
 use crate::stamps::Timestamp;
+use crate::wish::Particulars;
 
 /// What a row takes on the disk beside its transactions and their ids.
 const OVERHEAD_BYTES: usize = 96;
@@ -368,13 +369,17 @@ impl Armed {
 
     /// Whether it asks for the same, whichever parents have come meanwhile.
     pub(super) fn repeats(&self, earlier: &Self) -> bool {
-        (self.funding, self.ladder, &self.txs) == (earlier.funding, earlier.ladder, &earlier.txs)
-            && earlier.goal.repeated(self.goal) == earlier.goal
-            && self.memo.clone().over(&earlier.memo) == earlier.memo
+        (&self.txs, self.child_txids()) == (&earlier.txs, earlier.child_txids())
+            && !self.particulars().change(&earlier.particulars())
+    }
+
+    fn particulars(&self) -> Particulars {
+        let (memo, deadline) = (self.memo.clone(), self.ladder.map(|(_, blocks)| blocks));
+        Particulars { memo, deadline, goal: self.goal, funding: self.funding, by_courier: true }
     }
 
     /// A repeat waits for the same parents as the arming before it, counts from the same block, and keeps
-    /// its goal, its witnesses and its ancestors.
+    /// its witnesses, its ancestors and all that it does not say anew.
     pub(super) fn follow(&mut self, earlier: &Self) {
         let mut ancestors = earlier.ancestors();
         self.awaited.retain(|txid| find_tx(&ancestors, txid).is_none());
@@ -384,9 +389,10 @@ impl Armed {
         ancestors.extend(Vec::from_iter(self.ancestors().into_iter().filter(is_new)));
         let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
         (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
-        self.goal = earlier.goal.repeated(self.goal);
-        self.best = self.best.or(earlier.best);
-        self.annotate(self.memo.clone().over(&earlier.memo));
+        let Particulars { memo, goal, funding, .. } =
+            self.particulars().over(&earlier.particulars());
+        (self.goal, self.funding, self.best) = (goal, funding, self.best.or(earlier.best));
+        self.annotate(memo);
         self.sightings = self.sightings.take().or_else(|| earlier.sightings.clone());
         let mut others =
             [&earlier.twins, &earlier.txs, &self.twins].map(|txs| decoded(txs)).concat();

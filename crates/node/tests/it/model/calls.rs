@@ -200,7 +200,7 @@ impl History {
         }
         match record.is_abandonment {
             true => self.records.abandon(record),
-            false => self.records.add(record, &self.catalog),
+            false => self.add_wish(record),
         }
     }
 }

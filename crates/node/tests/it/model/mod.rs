@@ -27,6 +27,7 @@ mod search;
 mod setup;
 mod supersession;
 mod twins;
+mod wishes;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;

@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_millis(600);
 /// The climbs that a leader has been asked for. A ladder has at most one.
 #[derive(Default)]
 pub(super) struct Wishes {
-    rungs: BTreeMap<Serial, u8>,
+    pleas: BTreeMap<Serial, Plea>,
     /// Those that wait for a roll call, and those that then wait for a call, each with the moment when it came.
     unanswered: VecDeque<(Moment, Serial)>,
     contested: VecDeque<(Moment, Serial)>,
@@ -44,9 +44,9 @@ impl Wishes {
         Self { calls_roll_from: now + PATIENCE, ..Self::default() }
     }
 
-    pub fn add(&mut self, (serial, rung): (Serial, u8), now: Moment) {
-        if let btree_map::Entry::Vacant(place) = self.rungs.entry(serial) {
-            place.insert(rung);
+    pub fn add(&mut self, (serial, plea): (Serial, Plea), now: Moment) {
+        if let btree_map::Entry::Vacant(place) = self.pleas.entry(serial) {
+            place.insert(plea);
             self.unanswered.push_back((now, serial));
             self.needs_roll_call |= self.calls_roll_from <= now;
         }
@@ -84,7 +84,7 @@ impl Wishes {
         &mut self,
         is_contested: impl Fn(Serial) -> bool,
         now: Moment,
-    ) -> Vec<(Serial, u8)> {
+    ) -> Vec<(Serial, Plea)> {
         let mut due = Vec::new();
         while let Some(&(since, serial)) = self.unanswered.front()
             && self.end_of_roll_call(since) <= now
@@ -99,7 +99,7 @@ impl Wishes {
             due.push(serial);
         }
         due.sort_unstable();
-        due.iter().filter_map(|serial| self.rungs.remove_entry(serial)).collect()
+        due.iter().filter_map(|serial| self.pleas.remove_entry(serial)).collect()
     }
 }
 
@@ -115,10 +115,10 @@ impl Calls {
             let catalog = &reconciler.records.catalog;
             if let Some(payer) = catalog.slot_of(serial).map(|slot| catalog[slot].id)
                 && may_climb((serial, rung), reconciler)
-                && !self.member.wishes.rungs.contains_key(&serial)
+                && !self.member.wishes.pleas.contains_key(&serial)
                 && reconciler.ladders.doubts.payments.grant(payer, &rivals, now)
             {
-                self.member.wishes.add((serial, rung), now);
+                self.member.wishes.add((serial, Plea { rung, rivals }), now);
             }
         }
     }
@@ -131,7 +131,15 @@ impl Calls {
             let record = slot.and_then(|slot| records.get(slot).ok());
             record.is_some_and(|it| line.is_claimed_by(it.submitter, it.submitted_txs()))
         };
-        let mut climbs = self.member.wishes.take_due(is_contested, cx.clock.now);
+        let pleas = self.member.wishes.take_due(is_contested, cx.clock.now);
+        // A call may have paid for its rivals while it waited.
+        let is_payer = |serial: Serial, rivals| {
+            let payments = &reconciler.ladders.doubts.payments;
+            let payer = records.catalog.slot_of(serial).map(|slot| records.catalog[slot].id);
+            payer.is_some_and(|payer| !payments.has_other_payer(|| payer, rivals, cx.clock.now))
+        };
+        let granted = pleas.iter().filter(|(serial, plea)| is_payer(*serial, &plea.rivals));
+        let mut climbs = Vec::from_iter(granted.map(|(serial, plea)| (*serial, plea.rung)));
         climbs.retain(|climb| may_climb(*climb, reconciler));
         (!climbs.is_empty()).then(|| self.propose(LogEntry::Climb(climbs), cx));
     }

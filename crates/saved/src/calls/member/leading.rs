@@ -27,6 +27,7 @@ use crate::catalog::{Catalog, Entry};
 use crate::context::Context;
 use crate::disk::Store;
 use crate::disk::format::{Body, Serial};
+use crate::ladder::payments::Plea;
 use crate::log::patience_for;
 use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
@@ -260,7 +261,12 @@ impl Calls {
             return Err(Reply::NotLeader.into());
         }
         let remainders = remainders.into_iter().map(|part| (part.body, part.record_state));
-        let ends = draft.relations.ends.iter().map(|old| old.serial).collect();
+        let mut ends = Vec::from_iter(draft.relations.ends.iter().map(|old| old.serial));
+        // A member of the release before would keep a copy that has fewer members.
+        let repeated = draft.repeated(reconciler).map(|slot| reconciler.records.catalog[slot]);
+        ends.extend(
+            repeated.filter(|it| it.id != size.id && it.serial.is_logged()).map(|it| it.serial),
+        );
         let ended =
             draft.relations.ends.iter().filter_map(|old| old.slot(&reconciler.records.catalog));
         let ended: Vec<_> =
@@ -320,7 +326,9 @@ impl Calls {
             }
             Ok(LogEntry::Climb(climbs)) => {
                 let climbs = climbs.into_iter().filter(|climb| may_climb(*climb, reconciler));
-                climbs.for_each(|climb| self.member.wishes.add(climb, cx.clock.now));
+                let pleas =
+                    climbs.map(|(serial, rung)| (serial, Plea { rung, rivals: Vec::new() }));
+                pleas.for_each(|plea| self.member.wishes.add(plea, cx.clock.now));
             }
             Ok(LogEntry::Pleas(pleas)) => self.hear_pleas(pleas, reconciler, cx.clock.now),
             Ok(LogEntry::Present(began_at)) => {

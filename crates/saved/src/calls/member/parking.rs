@@ -412,13 +412,12 @@ fn rule(body: &Body, reconciler: &Reconciler, cx: &Context<'_>) -> Result<Ruling
     survey.ends.extend(survey.spares.extract_if(.., may_end));
     let is_late = Lateness::of(record, &survey, records)?.is_some();
     if let Some(copy) = survey.copy.filter(|slot| !records.catalog[*slot].is_idle()) {
-        let terms =
-            |record: &Record| (record.kind(), record.deadline_height(), record.is_remainder);
         let logged = records.get(copy)?;
         let is_news = match record.fuse {
             _ if record.is_remainder => false,
             Some(_) => record.called_at() > logged.called_at(),
-            None => !is_late && !survey.is_copy_later && terms(record) != terms(&logged),
+            None if is_late || survey.is_copy_later => false,
+            None => logged.is_remainder || record.changes(&logged),
         };
         // The log's copy may have been adopted later, and yet be of an earlier arming.
         survey.is_copy_later &= !is_news;

@@ -17,7 +17,7 @@ pub enum Thing {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Call {
-    /// With the cheat as its parent, which makes it another record, or without.
+    /// With the cheat as its parent, or without.
     Submit(Thing, bool),
     Arm(Thing),
     Abandon(Thing),
@@ -96,6 +96,7 @@ impl Model {
         for (now, call) in calls.iter().enumerate() {
             for mut model in std::mem::take(&mut models) {
                 models.extend(model.without_history((now, calls), lost));
+                models.extend(model.without_other_members((now, calls), lost));
                 models.extend(model.with_outbid_left_out((now, calls), lost));
                 models.extend(model.sparing((now, calls), lost));
                 model.take(now, *call);
@@ -112,11 +113,7 @@ impl Model {
 
     /// What else may come of a call that repeats a record from before the loss.
     fn without_history(&self, (now, calls): (usize, &[Call]), lost: usize) -> Vec<Self> {
-        let restored =
-            calls[..now].iter().map(|it| if let Call::Restored(count) = it { *count } else { 0 });
-        let away = restored.max().unwrap_or(0)..lost;
-        let is_away =
-            |since: Option<usize>| now >= lost && since.is_some_and(|it| away.contains(&it));
+        let is_away = |since| is_away(since, (now, calls), lost);
         let mut model = self.clone();
         model.take(now, calls[now]);
         match calls[now] {
@@ -138,6 +135,14 @@ impl Model {
             }
             _ => Vec::new(),
         }
+    }
+
+    /// The same if that record has other members. The call is then a record of its own.
+    fn without_other_members(&self, (now, calls): (usize, &[Call]), lost: usize) -> Option<Self> {
+        let Call::Submit(new, has_cheat) = calls[now] else { return None };
+        let mut model = self.clone();
+        model.submit(now, (new, has_cheat));
+        is_away(self.first_call((new, !has_cheat)), (now, calls), lost).then_some(model)
     }
 
     /// The same if the backups have left that record out, as outbid. They do so only if its repeat could end nothing
@@ -203,22 +208,8 @@ impl Model {
     fn take(&mut self, now: usize, call: Call) {
         match call {
             Call::Submit(new, has_cheat) => {
-                let first = self.first_call((new, has_cheat)).unwrap_or(now);
-                self.submitted.insert((new, has_cheat));
-                for (key, state) in self.things.clone() {
-                    let bumps = |since: usize| since < first && new.bumps(key.0);
-                    let is_ended = match state {
-                        State::Armed(since) => bumps(since),
-                        State::Saved(it) => {
-                            it.last < first && new.beats(key.0) || it.armed.is_some_and(bumps)
-                        }
-                    };
-                    is_ended.then(|| self.supersede(key));
-                }
-                self.things.insert(
-                    (new, has_cheat),
-                    State::Saved(Saving { first, last: now, armed: None }),
-                );
+                let has_cheat = self.join(new, has_cheat);
+                self.submit(now, (new, has_cheat));
             }
             Call::Arm(new)
                 if let Some(State::Saved(saving)) = self.things.get_mut(&(new, false)) =>
@@ -237,6 +228,40 @@ impl Model {
         }
     }
 
+    /// Returns whether a submission's record has the cheat, which any of its calls may have given it.
+    fn join(&mut self, new: Thing, has_cheat: bool) -> bool {
+        let (narrow, wide) = ((new, false), (new, true));
+        if !has_cheat {
+            let is_ended = self.first_call(narrow).is_none() && self.first_call(wide).is_some();
+            return self.saved_since(narrow).is_none() && self.saved_since(wide).is_some()
+                || is_ended;
+        }
+        let has_fired =
+            matches!(self.things.get(&narrow), Some(State::Saved(it)) if it.armed.is_some());
+        if self.first_call(wide).is_none() && !has_fired && self.submitted.remove(&narrow) {
+            self.saved_since(narrow).inspect(|_| self.supersede(narrow));
+            let first = self.superseded.remove(&narrow);
+            self.superseded.extend(first.map(|first| (wide, first)));
+        }
+        true
+    }
+
+    fn submit(&mut self, now: usize, own @ (new, _): (Thing, bool)) {
+        let first = self.first_call(own).unwrap_or(now);
+        self.submitted.insert(own);
+        for (key, state) in self.things.clone() {
+            let bumps = |since: usize| since < first && new.bumps(key.0);
+            let is_ended = match state {
+                State::Armed(since) => bumps(since),
+                State::Saved(it) => {
+                    it.last < first && new.beats(key.0) || it.armed.is_some_and(bumps)
+                }
+            };
+            is_ended.then(|| self.supersede(key));
+        }
+        self.things.insert(own, State::Saved(Saving { first, last: now, armed: None }));
+    }
+
     fn saved_since(&self, thing: (Thing, bool)) -> Option<usize> {
         if let State::Saved(saving) = self.things.get(&thing)? { Some(saving.first) } else { None }
     }
@@ -249,4 +274,12 @@ impl Model {
         self.superseded.extend(self.saved_since(thing).map(|first| (thing, first)));
         self.things.remove(&thing);
     }
+}
+
+/// Whether the call at `since` was lost, and has yet to be restored by `now`.
+fn is_away(since: Option<usize>, (now, calls): (usize, &[Call]), lost: usize) -> bool {
+    let restored =
+        calls[..now].iter().map(|it| if let Call::Restored(count) = it { *count } else { 0 });
+    let away = restored.max().unwrap_or(0)..lost;
+    now >= lost && since.is_some_and(|it| away.contains(&it))
 }
