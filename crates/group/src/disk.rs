@@ -5,6 +5,7 @@ use std::ops::Range;
 use ferro_wire::{Reader, WireError, Writer};
 use raft::eraftpb::Entry;
 
+use crate::Level;
 use crate::eras::Eras;
 use crate::lineage::Lineage;
 use crate::log::{Header, Log};
@@ -14,7 +15,9 @@ use crate::message::{
 use crate::roster::Roster;
 
 pub(crate) const HEADER_KEY: u64 = 0;
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+/// That of d8508d99, whose header ends with its lineage.
+const LEVELLESS_VERSION: u8 = 3;
 /// That of 5c6418f6, whose header is followed by no lineage.
 const UNNAMED_VERSION: u8 = 2;
 
@@ -50,14 +53,17 @@ impl StoredLog {
     fn read(&mut self, key: u64, mut reader: Reader<'_>) -> Result<(), WireError> {
         if key == HEADER_KEY {
             let version = reader.u8()?;
-            if ![VERSION, UNNAMED_VERSION].contains(&version) {
+            if ![VERSION, LEVELLESS_VERSION, UNNAMED_VERSION].contains(&version) {
                 return Err(WireError::Invalid("version"));
             }
             self.log.header = read_header(&mut reader)?;
             self.log.lineage = match version {
-                VERSION => Lineage::read(&mut reader)?,
-                _ => Lineage::unnamed(self.log.header.base.index),
+                UNNAMED_VERSION => Lineage::unnamed(self.log.header.base.index),
+                _ => Lineage::read(&mut reader)?,
             };
+            if version == VERSION {
+                self.log.header.level = Level(reader.u8()?);
+            }
         } else if key <= self.log.header.base.index {
             match self.dropped.last_mut() {
                 Some(range) if range.end == key => range.end += 1,
@@ -81,6 +87,7 @@ pub(crate) fn encode_header(Log { header, lineage, .. }: &Log) -> Vec<u8> {
         .varint(header.commit);
     header.eras.write(header.roster.write(write_position(&mut bytes, header.base)));
     lineage.write(&mut bytes);
+    bytes.u8(header.level.0);
     bytes
 }
 
@@ -93,6 +100,7 @@ fn read_header(reader: &mut Reader<'_>) -> Result<Header, WireError> {
         base: read_position(reader)?,
         roster: Roster::read(reader)?,
         eras: Eras::read(reader)?,
+        level: Level::THIRD,
     })
 }
 

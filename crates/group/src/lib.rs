@@ -9,6 +9,7 @@
 //! | `message`, `sessions` | What members say, and how they discard the votes and acknowledgements of a run that is over. |
 //! | `recovery` | What a member must learn from the others before it votes or stands. |
 //! | `roster`, `eras` | Which members have what the log lacks, and where a resumed log may have lost commits. |
+//! | `level` | What the log may hold while members are being upgraded. |
 //! | `lineage` | Which backups of the group the log is known to include. |
 //! | `refill` | The snapshot, in pieces, for a member that the log no longer reaches. |
 //! | `reads` | Confirmation that what is applied is all that was committed. |
@@ -28,6 +29,7 @@ mod appends;
 mod disk;
 mod eras;
 mod fitness;
+mod level;
 mod lineage;
 mod log;
 mod member;
@@ -50,6 +52,7 @@ pub use api::{
 pub use bytes::Bytes;
 pub use disk::{DamagedLog, StoredLog};
 pub use fitness::Fitness;
+pub use level::Level;
 pub use member::Member;
 pub use message::MAX_MESSAGE_BYTES;
 pub use recovery::ResumeError;

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::GroupId;
 use crate::eras::Eras;
 pub(crate) use crate::eras::Position;
 use crate::lineage::Lineage;
 use crate::roster::Roster;
+use crate::{GroupId, Level};
 
 impl Position {
     pub fn of(snapshot: &Snapshot) -> Self {
@@ -29,6 +29,7 @@ pub(crate) struct Header {
     pub base: Position,
     pub roster: Roster,
     pub eras: Eras,
+    pub level: Level,
 }
 
 #[derive(Debug, Default)]
@@ -108,8 +109,8 @@ impl Log {
 
     /// What is left of it without any entry, even those that it has dropped.
     pub fn emptied(&self) -> Self {
-        let Header { group, term, vote, roster, .. } = self.header;
-        let header = Header { group, term, vote, roster, ..Header::default() };
+        let Header { group, term, vote, roster, level, .. } = self.header;
+        let header = Header { group, term, vote, roster, level, ..Header::default() };
         Self { header, voters: self.voters.clone(), ..Self::default() }
     }
 

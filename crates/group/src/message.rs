@@ -7,6 +7,7 @@ use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
 use crate::GroupId;
 use crate::eras::Eras;
 use crate::fitness::Merit;
+use crate::level::Levels;
 use crate::log::Position;
 use crate::roster::Roster;
 
@@ -14,6 +15,9 @@ use crate::roster::Roster;
 pub(crate) const MAX_BODY_BYTES: usize = 64 << 20;
 /// No message between members is longer.
 pub const MAX_MESSAGE_BYTES: usize = MAX_BODY_BYTES + 1024;
+
+/// See [`Message::Opening`].
+pub(crate) const OPENINGS: [&[u8]; 2] = [&[0], &[0, 1]];
 
 /// Raft's messages that cross a link. Each is sent as its place here.
 const RAFT_KINDS: [MessageType; 11] = [
@@ -49,12 +53,12 @@ pub(crate) enum Message {
     },
     /// Asks the leader to hand over to the sender, whose clients cannot reach it.
     Claim,
-    /// The sender cannot lead, and yet acts on its state. It has the form of an empty note, which 5c6418f6 ignores.
+    /// The sender cannot lead, and yet acts on its state. It has the form of an empty note.
     Acting,
-    /// The sender is later than 5c6418f6. It opens each link, in the form of a note that is one zero.
-    Upgraded,
-    /// The sender is later than f7429a71. It follows that, in the form of a note that is a zero and a one.
-    Current,
+    /// d8508d99 logs no slot, account or label unless each link opens with all the [`OPENINGS`].
+    Opening(&'static [u8]),
+    /// It goes ahead of greetings.
+    Levels(Levels),
 }
 
 /// Says where a member stands. It opens a session, and is the question and the answer of recovery.
@@ -136,8 +140,8 @@ impl Message {
             }
             Self::Claim => bytes.u8(6),
             Self::Acting => write_blob(bytes.u8(4), &[]),
-            Self::Upgraded => write_blob(bytes.u8(4), &[0]),
-            Self::Current => write_blob(bytes.u8(4), &[0, 1]),
+            Self::Opening(note) => write_blob(bytes.u8(4), note),
+            Self::Levels(levels) => write_blob(bytes.u8(4), &levels.to_note()),
         };
         bytes
     }
@@ -166,9 +170,9 @@ impl Message {
             }),
             4 => match read_blob(&mut reader)? {
                 note if note.is_empty() => Self::Acting,
-                note if *note == [0] => Self::Upgraded,
-                note if *note == [0, 1] => Self::Current,
-                note => Self::Note(note),
+                note => (OPENINGS.into_iter().find(|it| **it == *note).map(Self::Opening))
+                    .or_else(|| Levels::from_note(&note).map(Self::Levels))
+                    .unwrap_or(Self::Note(note)),
             },
             5 => {
                 let after = read_position(&mut reader)?;

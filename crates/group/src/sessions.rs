@@ -19,9 +19,11 @@ use ferro_wire::{Moment, NodeId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::Level;
 use crate::fitness::Merit;
+use crate::level::Levels;
 use crate::log::{Header, Position};
-use crate::message::{Hello, Message, Report};
+use crate::message::{Hello, Message, OPENINGS, Report};
 
 /// How often a member says where it stands, if nothing has changed.
 const HELLO_EVERY: Duration = Duration::from_millis(100);
@@ -40,6 +42,8 @@ pub(crate) struct Sessions {
     members: u64,
     /// This member's place in the roster.
     pub seat: usize,
+    /// The highest level that it reads.
+    pub readable: Level,
 }
 
 /// Another member.
@@ -53,14 +57,14 @@ pub(crate) struct Other {
     pub answer: Option<Report>,
     /// Until when it is known to list other members, or to have another group's disk.
     pub stranger_until: Moment,
-    /// Whether its last greeting came on a link that did not open with [`Message::Upgraded`].
-    pub is_old_release: bool,
-    is_link_upgraded: bool,
-    /// The same for [`Message::Current`].
-    pub is_earlier_release: bool,
-    is_link_current: bool,
-    /// Those of the two that have yet to be sent to it, from the last to the first.
-    opening: Vec<Message>,
+    /// Until when it is known to be of a release that is below the group's level.
+    pub outdated_until: Moment,
+    /// What its last greeting came with, and what it has said since.
+    pub levels: Levels,
+    announced: Levels,
+    announce_at: Moment,
+    /// The openings that have yet to be sent to it.
+    openings: &'static [&'static [u8]],
     /// When it last had applied every commit, or more than before.
     kept_up_at: Moment,
     refused_run: u64,
@@ -98,11 +102,11 @@ impl Sessions {
             hello: None,
             answer: None,
             stranger_until: Moment::START,
-            is_old_release: false,
-            is_link_upgraded: true,
-            is_earlier_release: false,
-            is_link_current: true,
-            opening: Vec::new(),
+            outdated_until: Moment::START,
+            levels: Levels::default(),
+            announced: Levels::default(),
+            announce_at: Moment::START,
+            openings: &[],
             kept_up_at: Moment::START,
             refused_run: 0,
             best_last: Position::default(),
@@ -121,6 +125,7 @@ impl Sessions {
             run: random.random(),
             epoch: random.random(),
             challenge: random.random(),
+            readable: Level::LATEST,
             seat: members.partition_point(|id| *id < me),
             members: members.iter().fold(0, |sum, id| raft_id(*id).wrapping_add(sum)),
         }
@@ -130,7 +135,7 @@ impl Sessions {
     pub fn begin_run(&mut self, random: &mut ChaCha8Rng) {
         (self.run, self.epoch, self.challenge) = random.random();
         self.others.iter_mut().for_each(|other| other.answer = None);
-        self.greet_all();
+        self.announce_to_all();
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Other> {
@@ -158,7 +163,13 @@ impl Sessions {
         self.others.len().div_ceil(2) + 1
     }
 
-    /// Notes whether a greeting is from a member of this very group, and returns that.
+    /// The highest level that all the others read, if all are there.
+    pub fn level_of_all(&self, now: Moment) -> Level {
+        let levels = self.others.iter().map(|it| it.report_at(now).map(|_| it.levels.readable));
+        levels.min().flatten().unwrap_or_default()
+    }
+
+    /// Notes whether a greeting is from a member of this very group that reads its level, and returns that.
     pub fn check_group(
         &mut self,
         from: NodeId,
@@ -176,7 +187,9 @@ impl Sessions {
         if is_stranger {
             (other.hello, other.answer) = (None, None);
         }
-        !is_stranger
+        let is_outdated = other.announced.of_run(hello.run).readable < header.level;
+        other.outdated_until = if is_outdated { now + SILENT_AFTER } else { Moment::START };
+        !is_stranger && !is_outdated
     }
 
     pub fn handle_hello(
@@ -200,8 +213,7 @@ impl Sessions {
             has_progressed: now >= other.heard_until
                 || old.is_none_or(|old| old.report.applied != hello.report.applied),
         };
-        (other.heard_until, other.is_old_release) = (now + SILENT_AFTER, !other.is_link_upgraded);
-        other.is_earlier_release = !other.is_link_current;
+        (other.heard_until, other.levels) = (now + SILENT_AFTER, other.announced.of_run(hello.run));
         other.best_last = other.best_last.max(hello.report.last);
         other.answer = (hello.your_run == self.run).then_some(hello.report);
         if changes.has_restarted {
@@ -238,23 +250,32 @@ impl Sessions {
     }
 
     pub fn handle_link_up(&mut self, id: NodeId) {
-        self.change(id, |other| {
-            (other.is_link_upgraded, other.is_link_current) = (false, false);
-            other.opening = vec![Message::Current, Message::Upgraded];
-        });
+        self.change(id, |other| (other.openings, other.announce_at) = (&OPENINGS, Moment::START));
         self.greet(id);
     }
 
-    pub fn handle_upgraded(&mut self, id: NodeId) {
-        self.change(id, |other| other.is_link_upgraded = true);
+    pub fn handle_levels(&mut self, id: NodeId, levels: Levels) {
+        self.change(id, |other| other.announced = levels);
     }
 
-    pub fn handle_current(&mut self, id: NodeId) {
-        self.change(id, |other| other.is_link_current = true);
+    /// Has the levels sent anew, and a greeting after them.
+    pub fn announce_to_all(&mut self) {
+        self.others.iter_mut().for_each(|other| other.announce_at = Moment::START);
+        self.greet_all();
     }
 
-    pub fn poll_opening(&mut self) -> Option<(NodeId, Message)> {
-        self.others.iter_mut().find_map(|other| Some((other.id, other.opening.pop()?)))
+    /// What must go ahead of the greetings. The levels are repeated, since any message may be lost.
+    pub fn poll_opening(&mut self, of_group: Level, now: Moment) -> Option<(NodeId, Message)> {
+        let levels = Levels::new(self.run, self.readable, of_group);
+        self.others.iter_mut().find_map(|other| {
+            if let Some(opening) = other.openings.split_off_first() {
+                return Some((other.id, Message::Opening(opening)));
+            }
+            (other.announce_at.max(other.greet_at) <= now).then(|| {
+                other.announce_at = now + HELLO_EVERY;
+                (other.id, Message::Levels(levels))
+            })
+        })
     }
 
     pub fn handle_link_down(&mut self, id: NodeId) {

@@ -86,6 +86,8 @@ pub enum GroupTrouble {
     CannotApply,
     /// That member lists other members, or has another group's disk.
     Stranger(NodeId),
+    /// That member runs a release from before the group's [level](crate::Level).
+    Outdated(NodeId),
     /// That member is silent, and may have records that the log lacks.
     Incomplete(NodeId),
     /// That member is handing in records that the log lacks.
@@ -102,6 +104,7 @@ impl GroupTrouble {
             Self::DiskFailing => "group-disk-failing",
             Self::CannotApply => "group-cannot-apply",
             Self::Stranger(_) => "group-stranger",
+            Self::Outdated(_) => "group-outdated",
             Self::Incomplete(_) => "group-incomplete",
             Self::HandingIn(_) => "group-handing-in",
         }
@@ -140,6 +143,10 @@ impl fmt::Display for GroupTrouble {
                     "no read is sure until member {id} has handed in its own records. If it has lost some, its own status says so"
                 )
             }
+            Self::Outdated(id) => write!(
+                f,
+                "member {id} takes no part, because it runs an earlier release than its group: upgrade it"
+            ),
             Self::Stranger(id) => write!(
                 f,
                 "member {id} has another list in [group], or the data directory of another group"

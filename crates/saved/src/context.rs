@@ -11,12 +11,9 @@ use ferro_wire::Clock;
 
 use super::ancestors::pooled_tx;
 use super::calls::request::FeeCap;
-use super::disk::sightings::Sightings;
 use super::ladder::base::Heights;
-use super::ladder::goal::Goal;
 use super::log::Log;
-use super::record::{Record, Submitter};
-use super::stamps::Timestamp;
+use super::record::Submitter;
 
 /// The parts of the node that saved packages work on.
 pub struct Context<'a> {
@@ -103,34 +100,9 @@ impl ClientPackage {
 }
 
 impl Context<'_> {
-    /// Drops what a member of f7429a71 would stop at from a record or an armed row, while the group has such a member.
-    pub(crate) fn fit_to_group(&self, goal: &mut Goal, sightings: &mut Option<Box<Sightings>>) {
-        if self.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
-            (*goal, *sightings) = (Goal::Rung, None);
-        }
-    }
-
     /// Whether no member of d8508d99 can follow this one's log.
     pub(crate) fn has_fourth_format(&self) -> bool {
         self.log.as_deref().is_none_or(|log| log.has_fourth_format())
-    }
-
-    /// Fails while the group has a member of f7429a71, for `what` cannot do without its new fields.
-    pub(crate) fn require_upgrade(&self, what: &str) -> Result<(), crate::StorageError> {
-        let is_upgraded = self.log.as_deref().is_none_or(|log| log.is_upgraded());
-        let error =
-            || crate::StorageError::Failed(format!("{what} need every member to be upgraded"));
-        is_upgraded.then_some(()).ok_or_else(error)
-    }
-
-    /// Drops the same from all of a record.
-    pub(super) fn fit_record_to_group(&self, record: &mut Record) {
-        self.fit_to_group(&mut record.goal, &mut record.sightings);
-        if self.log.as_deref().is_some_and(|log| !log.is_upgraded()) {
-            record.repeated_at = Timestamp(0);
-            (record.memo, record.fees_sat) = Default::default();
-            record.fuse.iter_mut().for_each(|fuse| fuse.fired_at = Timestamp(0));
-        }
     }
 
     /// Judges a client's package, with a quote if it is refused, and changes nothing.

@@ -240,11 +240,6 @@ impl Saved {
             owner = import.body.record.submitter;
             self.reconciler.records.store.stamps.follow_import(import.body.record.timestamp);
         }
-        if owner.account().is_some()
-            && let Err(error) = cx.require_upgrade("accounts")
-        {
-            return self.calls.fail_at_once(id, &request, error);
-        }
         if !sequence.submitter.is_named() {
             return self.enter_as_stranger(id, request, sequence, cx);
         }

@@ -38,17 +38,7 @@ pub trait Log {
         false
     }
 
-    /// Whether this leader must for now log nothing that a member of 5c6418f6 cannot read.
-    fn awaits_upgrade(&self) -> bool {
-        false
-    }
-
-    /// Whether no member is known to be of f7429a71 or earlier.
-    fn is_upgraded(&self) -> bool {
-        true
-    }
-
-    /// Whether every member is known to be later than d8508d99.
+    /// Whether the group's level says that no member of d8508d99 can follow this log. It stays so.
     fn has_fourth_format(&self) -> bool {
         true
     }

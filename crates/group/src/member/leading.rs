@@ -39,8 +39,6 @@ pub(super) struct Leadership {
     pub is_untold: bool,
     /// When it last knew of a leader.
     pub led_at: Moment,
-    /// When it learned of this one.
-    pub began_at: Moment,
     /// It leads, and all of its log was applied when it began to judge.
     is_judging: bool,
     has_judged: bool,
@@ -62,7 +60,6 @@ impl Leadership {
             known: (0, None),
             is_untold: false,
             led_at: now,
-            began_at: now,
             is_judging: false,
             has_judged: false,
             has_named_group: false,
@@ -209,7 +206,7 @@ impl Member {
     fn consider_handover(&mut self) {
         // A new leader has no merit until it has applied its log.
         let is_settling = !self.is_caught_up() && self.can_write() && !self.lacks_state();
-        let successor = self.successor().or(self.claimant()).or(self.old_successor());
+        let successor = self.successor().or(self.claimant());
         let Some(successor) = successor.filter(|_| !is_settling) else {
             return self.leadership.hands_over_at = None;
         };

@@ -4,11 +4,11 @@ mod applying;
 mod doubting;
 mod leading;
 mod lending;
+mod levelling;
 mod receiving;
 mod reporting;
 mod returning;
 mod storing;
-mod upgrading;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -62,7 +62,7 @@ pub struct Member {
     raft: RawNode<Log>,
     appends: Appends,
     writer: Writer,
-    sessions: Sessions,
+    pub(crate) sessions: Sessions,
     recovery: Recovery,
     returning: Option<Return>,
     reads: Reads,
@@ -203,7 +203,7 @@ impl Member {
     /// Takes the next thing that the driver must do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.flush();
-        if let Some((to, opening)) = self.sessions.poll_opening() {
+        if let Some((to, opening)) = self.sessions.poll_opening(self.level(), self.now) {
             return Some(Output::Send(to, opening.encode()));
         }
         let standing = (self.report(), self.recovery.has_recovered());

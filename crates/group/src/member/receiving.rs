@@ -16,8 +16,8 @@ impl Member {
         let is_greeted = self.sessions.get(from).is_some_and(|other| other.hello.is_some());
         match Message::decode(bytes)? {
             Message::Hello(hello) => self.handle_hello(from, *hello),
-            Message::Upgraded => self.sessions.handle_upgraded(from),
-            Message::Current => self.sessions.handle_current(from),
+            Message::Levels(levels) => self.sessions.handle_levels(from, levels),
+            Message::Opening(_) => {}
             _ if !is_greeted => {}
             Message::Raft { epoch, echo, message } => {
                 let is_current = self.sessions.is_current(from, epoch, echo);
@@ -77,6 +77,7 @@ impl Member {
         self.sessions.note_applied(from, [hello.report.applied, self.committed()], self.now);
         let changes = self.sessions.handle_hello((from, hello), &mut self.random, self.now);
         self.has_progress |= changes.has_progressed;
+        self.review_level(from);
         if changes.has_restarted {
             self.end_refills_with(from);
         }

@@ -128,6 +128,8 @@ impl Member {
     }
 
     fn trouble(&self) -> Option<GroupTrouble> {
+        let outdated = self.sessions.others.iter().find(|other| self.now < other.outdated_until);
+        let outdated = outdated.map(|other| GroupTrouble::Outdated(other.id));
         if let Some(stranger) =
             self.sessions.others.iter().find(|other| self.now < other.stranger_until)
         {
@@ -140,13 +142,17 @@ impl Member {
             let roster = &self.log().header.roster;
             let seats = self.members().into_iter().enumerate();
             let owing = seats.filter_map(|(seat, it)| roster.has_unlogged(seat).then_some(it));
-            return self.leader().and(owing.min_by_key(|it| it.is_linked)).map(|member| {
+            let owing = self.leader().and(owing.min_by_key(|it| it.is_linked)).map(|member| {
                 if member.is_linked {
                     GroupTrouble::HandingIn(member.id)
                 } else {
                     GroupTrouble::Incomplete(member.id)
                 }
             });
+            return outdated.or(owing);
+        }
+        if outdated.is_some() {
+            return outdated;
         }
         let present =
             Vec::from_iter(self.sessions.heard(self.now).chain([(self.me, self.report())]));

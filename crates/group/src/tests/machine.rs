@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use ferro_wire::{Moment, NodeId, Reader, Writer};
 
-use crate::{Applied, Fitness, LogLimits, LogWrite, Member, PieceRequest, Settings, StoredLog};
+use crate::{
+    Applied, Fitness, Level, LogLimits, LogWrite, Member, PieceRequest, Settings, StoredLog,
+};
 
 pub const FIT: Fitness =
     Fitness { is_ready: true, hears_outside: true, has_offered: true, work: 1 };
@@ -31,6 +33,8 @@ pub struct Machine {
     pub has_unlogged: bool,
     pub paused_until: Moment,
     pub runs: u64,
+    /// The level of its program.
+    pub readable: Level,
     pub process: Option<Process>,
 }
 
@@ -99,6 +103,7 @@ impl Machine {
             has_unlogged: false,
             paused_until: Moment::START,
             runs: 0,
+            readable: Level::LATEST,
             process: None,
         }
     }
@@ -114,6 +119,7 @@ impl Machine {
             seed,
             now,
         );
+        member.sessions.readable = self.readable;
         member.set_fitness(FIT);
         self.runs += 1;
         self.process = Some(Process { member, state, write: None, tokens: Vec::new() });

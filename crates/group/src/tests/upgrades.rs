@@ -1,34 +1,79 @@
-//! A member of 5c6418f6, which differs here only in how it opens its links.
+//! Members of an earlier release, which differ here only in the level that they read.
 
-use super::scenes::{SECOND, working};
+use super::machine::Disk;
+use super::scenes::{SECOND, restart, working};
 use super::world::World;
+use crate::{GroupRole, GroupTrouble, Level};
 
-fn pass_for_old(world: &mut World, [old, others @ ..]: [usize; 3]) {
-    let id = world.machines[old].id;
-    others.into_iter().for_each(|other| world.member(other).handle_link_up(id));
-    world.run_for(SECOND);
+fn restart_as(world: &mut World, at: usize, readable: Level, disk: Option<Disk>) {
+    world.machines[at].readable = readable;
+    restart(world, at, disk);
+    world.run_for(2 * SECOND);
+}
+
+fn old_group(size: usize) -> World {
+    let mut world = World::new(size, 3);
+    (0..size).for_each(|at| world.kill(at));
+    (0..size).for_each(|at| restart_as(&mut world, at, Level::THIRD, None));
+    assert!(world.commits_within(3 * SECOND));
+    world
+}
+
+fn levels(world: &World) -> Vec<Level> {
+    world.machines.iter().filter_map(|it| Some(it.member()?.level())).collect()
 }
 
 #[test]
-fn a_later_member_gives_the_lead_back_to_an_old_one_unless_that_stays_away() {
-    for (away_s, returns_in_time) in [(2, true), (12, false)] {
-        let (mut world, at) = working(3, 3);
-        pass_for_old(&mut world, [at[0], at[1], at[2]]);
-        world.machines[at[0]].paused_until = world.now + away_s * SECOND;
-        world.run_for(away_s * SECOND - SECOND / 2);
-        let leader = *at[1..].iter().find(|at| world.member(**at).may_judge()).unwrap();
-        assert_eq!(world.member(leader).awaits_upgrade(), returns_in_time);
-        world.run_for(3 * SECOND);
-        assert_eq!(world.judge(), Some(if returns_in_time { at[0] } else { leader }));
+fn the_level_rises_with_the_last_upgrade_and_no_member_counts_as_upgraded_for_being_away() {
+    let mut world = old_group(5);
+    world.kill(4);
+    for at in 0..4 {
+        restart_as(&mut world, at, Level::FOURTH, None);
+        assert!(world.commits_within(3 * SECOND));
     }
+    assert_eq!(levels(&world), [Level::THIRD; 4]);
+    restart_as(&mut world, 4, Level::THIRD, None);
+    world.heal_and_check();
+    assert_eq!(levels(&world), [Level::THIRD; 5]);
+
+    // It reaches only some of the others, and the rest learn the level from those.
+    world.cuts.extend([(4, 0), (0, 4)]);
+    restart_as(&mut world, 4, Level::FOURTH, None);
+    assert_eq!(levels(&world), [Level::FOURTH; 5]);
 }
 
 #[test]
-fn a_group_is_upgraded_unless_a_member_has_opened_its_link_as_an_old_one() {
+fn a_member_that_was_upgraded_and_has_gone_back_keeps_the_level_down() {
+    let mut world = old_group(5);
+    restart_as(&mut world, 4, Level::FOURTH, None);
+    (0..3).for_each(|at| restart_as(&mut world, at, Level::FOURTH, None));
+    world.kill(4);
+    world.run_for(SECOND);
+    restart_as(&mut world, 3, Level::FOURTH, None);
+    restart_as(&mut world, 4, Level::THIRD, None);
+    world.heal_and_check();
+    assert_eq!(levels(&world), [Level::THIRD; 5]);
+}
+
+#[test]
+fn the_level_outlasts_an_old_member_and_every_restart() {
     let (mut world, at) = working(3, 3);
-    assert!(world.member(at[0]).is_upgraded());
-    pass_for_old(&mut world, [at[2], at[0], at[1]]);
-    assert!(!world.member(at[0]).is_upgraded());
+    restart_as(&mut world, at[2], Level::THIRD, Some(Disk::default()));
+    let outdated = Some(GroupTrouble::Outdated(world.machines[at[2]].id));
+    assert_eq!(world.member(at[0]).status().trouble, outdated);
+    assert_eq!(world.member(at[2]).status().role, GroupRole::Recovering);
+    assert!(world.commits_within(SECOND));
+
+    world.kill(at[2]);
+    world.run_for(SECOND);
+    assert_eq!(world.member(at[0]).status().trouble, None);
+    world.kill(at[1]);
+    restart(&mut world, at[0], None);
+    assert_eq!(levels(&world), [Level::FOURTH]);
+
+    world.machines[at[2]].readable = Level::FOURTH;
+    world.heal_and_check();
+    assert_eq!(levels(&world), [Level::FOURTH; 3]);
 }
 
 #[test]

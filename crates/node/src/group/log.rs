@@ -1,6 +1,6 @@
 //! The group's log, as the saved packages see it.
 
-use ferro_group::Restraint;
+use ferro_group::{Level, Restraint};
 use ferro_saved::Log;
 use ferro_wire::NodeId;
 
@@ -39,12 +39,8 @@ impl Log for Group {
         self.member.lacks_block()
     }
 
-    fn awaits_upgrade(&self) -> bool {
-        self.member.awaits_upgrade()
-    }
-
-    fn is_upgraded(&self) -> bool {
-        self.member.is_upgraded()
+    fn has_fourth_format(&self) -> bool {
+        self.member.level() >= Level::FOURTH
     }
 
     fn is_complete(&self) -> bool {

@@ -162,13 +162,6 @@ impl Body {
         bytes
     }
 
-    /// Whether it has an extension that 5c6418f6 cannot read.
-    pub fn is_of_second_format(&self) -> bool {
-        let Record { whole, is_imported, repeats_since, fuse, premise, .. } = &self.record;
-        let is_repeat = *repeats_since > Timestamp(0);
-        whole.is_some() || *is_imported || is_repeat || fuse.is_some() || premise.is_some()
-    }
-
     /// The bodies of what goes on of it.
     pub fn split(&self, survivors: Survivors, chain: &dyn ChainView) -> Vec<Self> {
         let records = survivors.into_records(&self.record, chain).into_iter();

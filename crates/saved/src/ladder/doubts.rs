@@ -69,7 +69,7 @@ impl Doubts {
         let patience = Patience {
             for_gossip: now < since + FOR_GOSSIP,
             for_a_payment,
-            for_a_grant: for_a_payment && has_room && log.is_some_and(|log| log.is_upgraded()),
+            for_a_grant: for_a_payment && has_room && log.is_some(),
             for_the_leader: is_follower && now < since + FOR_THE_LEADER,
         };
         let hearing = Hearing { record, receipts, builder_count, fellows, patience };

@@ -15,7 +15,6 @@ use crate::{EventKind, LadderSubmission};
 pub(super) struct TestLog {
     is_leading: bool,
     awaits_records: bool,
-    pub has_old_member: bool,
     pub has_other_leader: bool,
     pub is_catching_up: bool,
     pub entries: Vec<Vec<u8>>,
@@ -43,10 +42,6 @@ impl Log for TestLog {
 
     fn restraint(&self) -> Restraint {
         Restraint::None
-    }
-
-    fn is_upgraded(&self) -> bool {
-        !self.has_old_member
     }
 
     fn is_complete(&self) -> bool {

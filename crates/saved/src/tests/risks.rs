@@ -262,12 +262,3 @@ fn the_bump_of_a_record_that_is_still_armed_keeps_its_label_and_its_deadline() {
         }
     }
 }
-
-#[test]
-fn a_group_with_an_older_member_logs_no_memo() {
-    let (mut rig, tx) = (Rig::leader(), spend(&[coin(0)], 700).build());
-    rig.log().has_old_member = true;
-    rig.submit_noted(&tx, memo("ours", Some(9)));
-    let status = rig.status(tx.txid()).unwrap();
-    assert_eq!((status.label, status.deadline_height, status.fee_sat), (None, None, None));
-}

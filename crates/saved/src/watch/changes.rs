@@ -158,8 +158,7 @@ impl Changes {
         cx: &mut Context<'_>,
     ) {
         self.disarmed.drain(..).for_each(|id| line.await_members(id, records.highest_index(), cx));
-        let mut may_judge =
-            cx.log.as_ref().is_none_or(|log| log.may_judge() && !log.awaits_upgrade());
+        let mut may_judge = cx.log.as_ref().is_none_or(|log| log.may_judge());
         if let Some(UnderWay { way: Way::Logged { until, .. }, calls, .. }) = &mut self.under_way
             && *until <= cx.clock.now
         {
@@ -285,7 +284,6 @@ impl Changes {
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))
         {
-            let fitted = if call.is_begun { Ok(()) } else { call.change.fit_to_group(cx) };
             let arming = call.change.next_item().and_then(|item| item.armed()).zip(call.after);
             let is_late = call.change.source == Source::Call
                 && arming.is_some_and(|(armed, after)| is_overtaken(armed, after, line, state.2));
@@ -293,8 +291,6 @@ impl Changes {
             let (batch, committed) = (call.change.batch, draft.entry.judged_at);
             let outcome = if batch.is_some_and(|batch| line.is_halted(batch)) {
                 Err(Reply::NotLeader.into())
-            } else if let Err(error) = fitted {
-                Err(Reply::StorageFailed(error).into())
             } else if is_late {
                 Err(Reply::Void { committed, has_ended: true }.into())
             } else {

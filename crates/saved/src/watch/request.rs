@@ -7,9 +7,7 @@ use ferro_chain::{OutPoint, Txid};
 use super::armed::Armed;
 use super::row::{Finding, Item, Removal, Stamped};
 use super::slots::RowSlot;
-use crate::{
-    Allowance, BatchId, Context, Ending, ImportOutcome, StorageError, Submitter, Timestamp,
-};
+use crate::{Allowance, BatchId, Ending, ImportOutcome, Submitter, Timestamp};
 
 /// More than a transaction has outputs. The index is slow for a tag that very many rows share.
 pub(super) const MAX_ARMED_PER_TXID: usize = 4_096;
@@ -124,24 +122,6 @@ impl WatchChange {
     #[cfg(test)]
     pub(crate) fn into_unstamped_copy(self) -> Self {
         Self { source: Source::Copy, ..self }
-    }
-
-    /// Drops what a member of f7429a71 could not read. It fails if that would be a slot or an account.
-    pub(super) fn fit_to_group(&mut self, cx: &Context<'_>) -> Result<(), StorageError> {
-        let is_upgraded = cx.log.as_deref().is_none_or(|log| log.is_upgraded());
-        let is_new = |item: &Item| item.claim().is_some() || item.owner().account().is_some();
-        if !is_upgraded && self.steps.iter().filter_map(Step::item).any(is_new) {
-            return cx.require_upgrade("slots and accounts");
-        }
-        for step in &mut self.steps {
-            if let Step::Add(Stamped(Item::Armed(armed), _), _) = step {
-                cx.fit_to_group(&mut armed.goal, &mut armed.sightings);
-                if !is_upgraded {
-                    (armed.memo, armed.best) = Default::default();
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Whether it arms a record that holds this transaction.

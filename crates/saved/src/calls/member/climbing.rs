@@ -151,7 +151,7 @@ pub(super) fn ask_for_climbs(leader: NodeId, reconciler: &mut Reconciler, cx: &m
     for (serial, plea) in std::mem::take(&mut reconciler.log_requests.climbs) {
         if !may_climb((serial, plea.rung), reconciler) {
             continue;
-        } else if plea.rivals.is_empty() || !log(cx).is_upgraded() {
+        } else if plea.rivals.is_empty() {
             climbs.push((serial, plea.rung));
         } else if bytes < BYTES_PER_NOTE {
             bytes += size_of_val(&*plea.rivals);

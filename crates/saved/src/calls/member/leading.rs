@@ -26,7 +26,7 @@ use crate::calls::{Calls, Checking, Step, Waiting};
 use crate::catalog::{Catalog, Entry};
 use crate::context::Context;
 use crate::disk::Store;
-use crate::disk::format::{Body, Serial};
+use crate::disk::format::Serial;
 use crate::ladder::payments::Plea;
 use crate::log::patience_for;
 use crate::reconciler::Reconciler;
@@ -256,10 +256,6 @@ impl Calls {
             return Err(Reply::Parked.into());
         }
         let remainders = remainders(&mut draft, Serial::MAX_PER_ENTRY - 1, reconciler, cx)?;
-        let bodies = || remainders.iter().map(|part| &part.body).chain([&draft.body]);
-        if log(cx).awaits_upgrade() && bodies().any(Body::is_of_second_format) {
-            return Err(Reply::NotLeader.into());
-        }
         let remainders = remainders.into_iter().map(|part| (part.body, part.record_state));
         let mut ends = Vec::from_iter(draft.relations.ends.iter().map(|old| old.serial));
         // A member of the release before would keep a copy that has fewer members.
@@ -369,12 +365,7 @@ impl Calls {
         }
     }
 
-    pub(super) fn propose(&mut self, mut entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
-        if let LogEntry::Save { records, .. } = &mut entry {
-            for (Body { record, .. }, _) in records {
-                cx.fit_record_to_group(record);
-            }
-        }
+    pub(super) fn propose(&mut self, entry: LogEntry, cx: &mut Context<'_>) -> Option<u64> {
         let bytes = entry.encode();
         let index = log(cx).may_judge().then(|| log(cx).propose(bytes.clone()))??;
         let (ticket, reply, size, changing, ladder) = Default::default();

@@ -114,16 +114,12 @@ fn a_node_that_may_have_lost_a_later_state_waits_for_its_operator() {
 }
 
 #[test]
-fn a_full_quota_takes_the_next_state_and_an_older_member_none() {
+fn a_full_quota_takes_the_next_state() {
     let mut rig = rig();
     rig.claim(1);
     rig.settings.armed_quota_bytes = 1;
     rig.restart();
     assert!(matches!(rig.claim(2), Reply::Watching(Ok(_))));
-
-    let mut rig = Rig::leader();
-    rig.log().has_old_member = true;
-    assert!(matches!(rig.claim(1), Reply::StorageFailed(_)));
 }
 
 #[test]

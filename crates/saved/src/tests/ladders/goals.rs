@@ -57,7 +57,7 @@ fn only_anchors_of_unconfirmed_parents_in_the_call_make_those_the_goal() {
 }
 
 #[test]
-fn a_restore_logs_no_goal_while_the_group_has_an_older_member() {
+fn a_restore_to_a_group_keeps_the_goal() {
     let funding = spend(&[coin(0)], 1_000).build();
     let commitment = spend(&[Utxo::of(&funding, 0)], 500).outputs(2).anchor().build();
     let rungs = rungs(spend(&[Utxo::anchor_of(&commitment), coin(1)], 0), 500);
@@ -69,16 +69,11 @@ fn a_restore_logs_no_goal_while_the_group_has_an_older_member() {
             assert!(home.relay(&[&funding]));
             home.save_with_goal(&[&commitment], &rungs, FAR, false);
         }
-        for (has_old_member, goal) in [(false, "parents"), (true, "rung")] {
-            let mut leader = Rig::leader();
-            leader.log().has_old_member = has_old_member;
-            leader.restore(&home.backup());
-            // So that a firing keeps the goal of its row.
-            leader.log().has_old_member = false;
-            leader.relay(&[&funding]);
-            leader.commit();
-            assert_eq!(leader.goal(), goal, "{is_armed}");
-        }
+        let mut leader = Rig::leader();
+        leader.restore(&home.backup());
+        leader.relay(&[&funding]);
+        leader.commit();
+        assert_eq!(leader.goal(), "parents", "{is_armed}");
     }
 }
 
