@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-792 of 917 are fixed, and 10 are physical limits.
+794 of 917 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -76,7 +76,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A busy node can take answers about a block out of order, and ban an honest builder for ten minutes. ([Details](link-thread-reorders-a-lane.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - A builder whose line loses packets at random takes only a few hundred payments a second. ([Details](lossy-line-starves-a-builder.md))
-- One greeting from a member of an old release stops timed closes and accounts until it returns upgraded. ([Details](one-old-greeting-stops-slots-and-accounts.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
@@ -106,7 +105,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
 - After a clock was fast, two backups of one store can be refused as disputed. ([Details](two-backups-of-one-store-are-disputed.md))
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
-- A member that was down during its group's upgrade can stop until it is upgraded too. ([Details](member-that-missed-the-upgrade-stops.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
 - A package that bumps a ladder without a label loses its deadline. ([Details](bump-drops-an-unlabelled-ladders-deadline.md))
 - An accounts' file that changes several times a second is not applied until it rests. ([Details](busy-accounts-file-is-never-applied.md))
@@ -711,7 +709,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
 | [nothing-crosses-between-two-feeds](nothing-crosses-between-two-feeds.md) | 2 | broken promise | fixed |
-| [one-old-greeting-stops-slots-and-accounts](one-old-greeting-stops-slots-and-accounts.md) | 2 | broken promise | **open** |
+| [one-old-greeting-stops-slots-and-accounts](one-old-greeting-stops-slots-and-accounts.md) | 2 | broken promise | fixed |
 | [open-record-waits-after-a-start](open-record-waits-after-a-start.md) | 2 | broken promise | fixed |
 | [outpoint-search-deafens-its-wallet](outpoint-search-deafens-its-wallet.md) | 2 | broken promise | **open** |
 | [package-of-over-64-with-ancestors-is-never-sent-again](package-of-over-64-with-ancestors-is-never-sent-again.md) | 2 | broken promise | fixed |
@@ -884,7 +882,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [four-of-five-elect-nobody](four-of-five-elect-nobody.md) | 3 | crash or hang | fixed |
 | [group-log-on-its-own-disk-is-never-made](group-log-on-its-own-disk-is-never-made.md) | 3 | crash or hang | fixed |
 | [guides-restart-never-ends-in-this-upgrade](guides-restart-never-ends-in-this-upgrade.md) | 3 | crash or hang | **open** |
-| [member-that-missed-the-upgrade-stops](member-that-missed-the-upgrade-stops.md) | 3 | crash or hang | **open** |
+| [member-that-missed-the-upgrade-stops](member-that-missed-the-upgrade-stops.md) | 3 | crash or hang | fixed |
 | [new-profile-breaks-an-old-build](new-profile-breaks-an-old-build.md) | 3 | crash or hang | fixed |
 | [quick-restart-finds-the-plugins-file-locked](quick-restart-finds-the-plugins-file-locked.md) | 3 | crash or hang | **open** |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |

@@ -1,15 +1,11 @@
 # member-that-missed-the-upgrade-stops
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** crash or hang
 - **Found by:** a model's test of d8508d99, on groups
 - **Cases:** `a_member_that_missed_the_upgrade_goes_on_when_it_returns`
-- **Tests:** none
-
-## Known issue
-
-A member that was down during its group's upgrade can stop until it is upgraded too.
+- **Tests:** `the_level_rises_with_the_last_upgrade_and_no_member_counts_as_upgraded_for_being_away`, `a_member_that_was_upgraded_and_has_gone_back_keeps_the_level_down`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A member of f7429a71 is down while the other two are upgraded. A wallet saves on
 
 ## Cause
 
-A member that has not been heard in this run counts as upgraded (group/src/sessions.rs). That is by reading. It is what restore-stops-an-older-member leaves. Log each member's release, and count it as old until the log says otherwise.
+A member that had not been heard in this run counted as upgraded.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+The group has [one level](../group-level.md), which rises only when all members are heard to read the next.
+
+## Cost
+
+This holds from d8508d99 on, so the case needs that program as `FERRO_LAST`. The code for members of f7429a71 is deleted: one still stops at the first entry that it cannot read, and such a group must be upgraded all at once.

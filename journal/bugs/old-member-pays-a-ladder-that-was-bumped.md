@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** the independent test of the operator's tools
 - **Cases:** `member_that_awaits_its_upgrade_pays_no_bumped_ladder`
-- **Tests:** `a_later_member_gives_the_lead_back_to_an_old_one_unless_that_stays_away`, `the_others_say_that_a_member_lags_which_cannot_keep_up`
+- **Tests:** `the_level_rises_with_the_last_upgrade_and_no_member_counts_as_upgraded_for_being_away`, `the_others_say_that_a_member_lags_which_cannot_keep_up`
 
 ## How it showed
 
@@ -24,3 +24,7 @@ The old program cannot be changed. If it stays away for longer and then returns 
 ## Cost
 
 While the last member restarts for its upgrade, and for at most 10 s, armings, watches and repeats get -28 or -20, and firings stay parked. Other submissions are committed. An old leader logs one warning for each link that opens with the mark. The case needs the old program, so CI runs only the other tests.
+
+## Later
+
+A group now [upgrades in turn only from the release before](../group-level.md), so the code for such a member is gone. The cases run with d8508d99.

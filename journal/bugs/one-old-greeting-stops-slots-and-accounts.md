@@ -1,15 +1,11 @@
 # one-old-greeting-stops-slots-and-accounts
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on groups
-- **Cases:** `stopped_old_member_holds_back_no_timed_close`
-- **Tests:** none
-
-## Known issue
-
-One greeting from a member of an old release stops timed closes and accounts until it returns upgraded.
+- **Cases:** `stopped_old_member_holds_back_no_timed_close`, `upgraded_group_names_a_member_of_the_last_release_and_goes_on`
+- **Tests:** `the_level_outlasts_an_old_member_and_every_restart`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An upgraded group's member is replaced from an image that still has f7429a71. Th
 
 ## Cause
 
-group/src/sessions.rs sets `is_earlier_release`, and nothing clears it when the link goes. saved/src/watch/request.rs then also refuses the leader's own release of a due slot. Once the log has had a slot or an account, the old member is stuck anyway, so never go back to the old format. At least let releases pass, and name the cause in `/health`. The cause is read, and the close fired as soon as the member came back new.
+A member kept each other member's last greeting as that one's release, even after its link had gone. The leader then refused every slot and account, and its own release of a due slot too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+The group has [one level](../group-level.md), which never falls. A member below it is not heard, and the others name it as `group-outdated`.
+
+## Cost
+
+The log's header gains a byte. A group upgrades in turn only from the release before.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** reading the fix for new ladders in a rolling upgrade
 - **Cases:** `restored_ladder_stops_no_member_that_awaits_its_upgrade`, `restored_armed_ladder_stops_no_member_that_awaits_its_upgrade`
-- **Tests:** `a_restore_logs_no_goal_while_the_group_has_an_older_member`
+- **Tests:** `a_restore_to_a_group_keeps_the_goal`
 
 ## How it showed
 
@@ -26,3 +26,7 @@ Refusing the restore until the upgrade is over would keep the goals. But a resto
 ## Cost
 
 A ladder that is restored meanwhile has its rung as its goal, as at f7429a71, and keeps it. A member that has never been heard counts as upgraded, so an old one that is away throughout still stops when it returns, until it is upgraded.
+
+## Later
+
+A group now [upgrades in turn only from the release before](../group-level.md), so the code for such a member is gone. The cases run with d8508d99.

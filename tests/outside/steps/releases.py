@@ -1,4 +1,4 @@
-"""Running an earlier release, which FERRO_LAST names. It links only to its own kind, so upgrade its builders too."""
+"""Running an earlier release, which FERRO_LAST names. Beside newer members of a group, that must be d8508d99."""
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager

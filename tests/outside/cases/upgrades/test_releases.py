@@ -184,7 +184,7 @@ def record_of_the_last_release_that_ends_in_a_small_number_is_offered():
 
 
 def fee_and_health_after_a_bump(is_last_upgraded):
-    need(os.environ.get("FERRO_LAST"), "it needs the program of 5c6418f6, as FERRO_LAST")
+    need(os.environ.get("FERRO_LAST"), "it needs the program of d8508d99, as FERRO_LAST")
     new, harness.FERRO = harness.FERRO, os.environ["FERRO_LAST"]  # The gateway is new throughout.
     try:
         with Group() as group:
