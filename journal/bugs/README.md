@@ -8,12 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-794 of 917 are fixed, and 10 are physical limits.
+796 of 917 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves. ([Details](abandonarmed-and-a-kill-lose-a-fired-justice.md))
-- A lone node's backup that begins just as a call is written can claim that call without having it. Once it is restored, a later backup with no further call is skipped, so restore the newest first. ([Details](backup-claims-a-write-that-it-lacks.md))
 - If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves. ([Details](new-leader-disarms-a-fired-justice.md))
 - Between a loss and its restore, a package that is sent again can end a new arming for good. Arm again after the restore. ([Details](resent-package-ends-an-arming-before-the-restore.md))
 - After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
@@ -61,7 +60,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
-- A lone node's backup can fail with "a watched or armed record is missing" while wallets arm their next states, disarm or unwatch. Run it again, and do not restore its `FILE.new`. ([Details](backup-fails-beside-a-removal.md))
 - Stopping Core Lightning can leave its last penalties unarmed. ([Details](clean-stop-leaves-a-penalty-unarmed.md))
 - A relay that starts with its upstream can lack much of the builders' pool for minutes. ([Details](fed-relay-misses-what-its-upstream-syncs.md))
 - A timed close that was armed before its funding existed does not stop a second one without a slot. Use slots. ([Details](first-state-escapes-the-check-of-timed-spends.md))
@@ -138,7 +136,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [arming-again-after-firing-is-dropped](arming-again-after-firing-is-dropped.md) | 1 | lost data | fixed |
 | [arming-in-doubt-hides-a-public-state](arming-in-doubt-hides-a-public-state.md) | 1 | lost data, wrong answer | fixed |
 | [arming-in-doubt-lands-out-of-order](arming-in-doubt-lands-out-of-order.md) | 1 | lost data | fixed |
-| [backup-claims-a-write-that-it-lacks](backup-claims-a-write-that-it-lacks.md) | 1 | lost data | **open** |
+| [backup-claims-a-write-that-it-lacks](backup-claims-a-write-that-it-lacks.md) | 1 | lost data | fixed |
 | [backup-has-no-checksum](backup-has-no-checksum.md) | 1 | lost data | fixed |
 | [backup-misses-changing-records](backup-misses-changing-records.md) | 1 | lost data | fixed |
 | [backup-omits-large-records](backup-omits-large-records.md) | 1 | lost data | fixed |
@@ -638,7 +636,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [armed-record-forgets-a-parent-that-was-pooled](armed-record-forgets-a-parent-that-was-pooled.md) | 2 | broken promise | fixed |
 | [armed-record-gets-no-at-risk-event](armed-record-gets-no-at-risk-event.md) | 2 | broken promise | **open** |
 | [backup-chases-the-bumps](backup-chases-the-bumps.md) | 2 | broken promise | fixed |
-| [backup-fails-beside-a-removal](backup-fails-beside-a-removal.md) | 2 | broken promise | **open** |
+| [backup-fails-beside-a-removal](backup-fails-beside-a-removal.md) | 2 | broken promise | fixed |
 | [batchs-earlier-ladder-outbids-its-bump](batchs-earlier-ladder-outbids-its-bump.md) | 2 | broken promise | fixed |
 | [block-readers-stop-the-electrum-index](block-readers-stop-the-electrum-index.md) | 2 | broken promise | fixed |
 | [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | fixed |

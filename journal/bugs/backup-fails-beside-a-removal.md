@@ -1,15 +1,11 @@
 # backup-fails-beside-a-removal
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of upgrades under load, with backups all along
 - **Cases:** `backup_succeeds_while_wallets_arm_their_next_states`
-- **Tests:** none
-
-## Known issue
-
-A lone node's backup can fail with "a watched or armed record is missing" while wallets arm their next states, disarm or unwatch. Run it again, and do not restore its `FILE.new`.
+- **Tests:** `backup_succeeds_while_wallets_arm_their_next_states`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ Each failure leaves a `FILE.new` that [passes for whole](failed-backup-passes-fo
 ## Cause
 
 `Snapshot::of` in `crates/saved/src/snapshot.rs` joins the table's rows with a frozen index of the store. A lone node changes the table only when it hears that the write has ended (`handle_written` in `watch/changes.rs`), and the index has dropped the row by then.
+
+## Fix
+
+[A snapshot is taken between two commits](backup-claims-a-write-that-it-lacks.md#fix), so the table and the index agree.
+
+## Cost
+
+See that page.

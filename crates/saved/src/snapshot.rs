@@ -163,6 +163,11 @@ impl Snapshot {
         telling.collect()
     }
 
+    /// The store's position at its moment.
+    pub fn position(&self) -> u64 {
+        self.disk.position()
+    }
+
     /// How many records there are.
     pub fn count(&self) -> usize {
         self.repeated.as_ref().map_or(self.entries.len() + self.watches.count(), Vec::len)

@@ -12,6 +12,7 @@ mod index;
 mod locations;
 mod log;
 mod opening;
+mod pause;
 mod reader;
 mod replay;
 mod reserve;
@@ -36,6 +37,7 @@ use error::Failure;
 pub use error::SavedError;
 use log::Log;
 use opening::{Opened, open_intact_log, open_or_salvage_log, os_directory, salvage_log};
+pub use pause::Pause;
 pub use reader::SavedReader;
 use reserve::Reserve;
 pub use salvage::Salvaged;
@@ -234,7 +236,7 @@ fn run_writer(
     on_loss: impl Fn(Vec<u64>),
 ) {
     let mut clean_from = Instant::now();
-    let mut written_bytes = 0;
+    let (mut written_bytes, gate) = (0, log.reader().gate.clone());
     let mut sync_note_at: Option<Instant> = None;
     loop {
         reserve.pin(spares.pinned_bytes());
@@ -251,7 +253,7 @@ fn run_writer(
             }
             Ok(())
         };
-        if is_cleaning && let Err(failure) = reserve.lend(&mut log, clean) {
+        if is_cleaning && let Err(failure) = gate.pass(|| reserve.lend(&mut log, clean)) {
             let error = failure.at(log.reader().path());
             tracing::warn!(%error, "cannot give back the space of ended packages for now");
             clean_from = Instant::now() + CLEANING_PAUSE;
@@ -264,7 +266,7 @@ fn run_writer(
         written_bytes = match first {
             Ok(first) => {
                 sync_note_at.get_or_insert_with(|| Instant::now() + NOTE_DELAY);
-                commit_group(&mut log, &mut reserve, &mut spares, first, writes)
+                gate.pass(|| commit_group(&mut log, &mut reserve, &mut spares, first, writes))
             }
             Err(RecvTimeoutError::Timeout) => {
                 // The reader tells of a failure.

@@ -10,6 +10,7 @@ use ferro_chain::hashing::sha256;
 use super::SavedError;
 use super::error::Failure;
 use super::index::{Index, Located};
+use super::pause::{Gate, Pause};
 
 /// A scan reads neighbouring records together, up to about this much.
 const RUN_BYTES: u64 = 64 << 10;
@@ -26,6 +27,7 @@ pub struct SavedReader {
     /// The position after the last that has failed to read. Cleaning goes on until it has passed that.
     suspect_to: Arc<AtomicU64>,
     is_full: Arc<AtomicBool>,
+    pub(super) gate: Arc<Gate>,
     is_unwritable: Arc<AtomicBool>,
 }
 
@@ -38,6 +40,7 @@ impl SavedReader {
             refusal,
             suspect_to,
             is_full,
+            gate: Arc::default(),
             is_unwritable,
         }
     }
@@ -80,6 +83,11 @@ impl SavedReader {
     /// A reader that no later write changes. While it lasts, cleaning frees none of the present files.
     pub fn frozen(&self) -> Self {
         Self { index: Arc::new(RwLock::new(self.index().clone())), ..self.clone() }
+    }
+
+    /// Blocks until every write that it can see has been reported, and holds back the next.
+    pub fn pause_writes(&self) -> Pause {
+        self.gate.clone().pause()
     }
 
     /// Every record, in key order.

@@ -22,7 +22,7 @@ use crate::rpc::json::{Hex, Id};
 use crate::rpc::member::require_all_commits;
 use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::origin::{Origin, Restored};
-use crate::rpc::plan::{Answer, Plan, long_read, storage_failed, unexpected};
+use crate::rpc::plan::{Answer, Plan, read_between_writes, storage_failed, unexpected};
 use crate::rpc::reply::on_worker;
 use crate::rpc::snapshots::Cursor;
 use crate::storage::Identity;
@@ -180,7 +180,11 @@ fn page_of_snapshot(
                     let snapshot = lead.map(|lead| node.snapshot_saved_behind(lead));
                     Ok((origin, lead, snapshot.unwrap_or_else(|| node.snapshot_saved())))
                 };
-                let (origin, lead, mut snapshot) = long_read(&backend, take).await?;
+                let ((origin, lead, mut snapshot), position) =
+                    read_between_writes(&backend, take).await?;
+                if snapshot.position() != position {
+                    return Err(Code::NotReady.because("The node was too busy to take a snapshot"));
+                }
                 let sorted = on_worker(move || {
                     match lead {
                         Some(lead) => snapshot.keep_repeats(lead)?,
