@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-796 of 917 are fixed, and 10 are physical limits.
+796 of 922 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -35,6 +35,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - An account with the name and password of `wallet_auth` is taken in silence, and strands that wallet's records and slots. ([Details](account-takes-over-the-wallets-password.md))
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
 - A damaged node can refuse a slot's latest state, and fire the older one at `markcomplete`. Abandon the older state first. ([Details](damaged-node-refuses-the-latest-state.md))
+- The dashboard shows a parent's own feerate, although a later child pays for it. ([Details](dashboard-calls-a-bumped-payment-cheap.md))
+- The dashboard's search denies armed records, and newer packages once you have paged back. ([Details](dashboard-denies-a-saved-package.md))
+- The dashboard overstates what a group with `copies = 3`, or with every member down, can still do. ([Details](dashboard-overstates-a-group.md))
 - After a lone node's -20, the status and `abandonpackage` say -5, although a kill can still bring the package back. Save something else there before you rely on that answer. ([Details](denied-payment-in-doubt-comes-back.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
@@ -69,6 +72,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A justice can be 15 s late in the block that buries millions of other armed states. ([Details](justice-waits-for-the-burial-of-other-channels.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - An early close that got -20 at a gateway can still be sent after the next state was armed. Never revoke a state that you have submitted. ([Details](late-close-publishes-a-state-that-its-slot-has-ended.md))
+- Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
 - A busy node can take answers about a block out of order, and ban an honest builder for ten minutes. ([Details](link-thread-reorders-a-lane.md))
@@ -92,6 +96,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
 - In a slow group, two bumps in one batch can leave the label and deadline from before the batch. ([Details](batch-in-a-slow-group-keeps-an-old-label.md))
 - With `--config` or `--dir`, a command ignores `--auth` and acts as the operator. To act for an account, name the server by `--url`. ([Details](command-ignores-its-auth.md))
+- The dashboard cuts off long labels, names no account, and can put a search's result off the screen. ([Details](dashboard-hides-what-it-found.md))
 - `listatrisk` can give a `feerate` of null. ([Details](dormant-record-is-listed-without-a-feerate.md))
 - Electrum's `testmempoolaccept` can allow two transactions that meet only in the pool, and exclude each other. ([Details](dry-run-judges-relatives-apart.md))
 - Electrum's `testmempoolaccept` refuses a sound parent for its child's fault. ([Details](electrum-dry-run-refuses-a-sound-parent.md))
@@ -470,8 +475,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [cut-off-builder-gives-final-refusals](cut-off-builder-gives-final-refusals.md) | 2 | wrong answer | fixed |
 | [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | fixed |
 | [damaged-node-refuses-the-latest-state](damaged-node-refuses-the-latest-state.md) | 2 | wrong answer | **open** |
+| [dashboard-calls-a-bumped-payment-cheap](dashboard-calls-a-bumped-payment-cheap.md) | 2 | wrong answer | **open** |
+| [dashboard-denies-a-saved-package](dashboard-denies-a-saved-package.md) | 2 | wrong answer | **open** |
 | [dashboard-denies-receipts](dashboard-denies-receipts.md) | 2 | wrong answer | fixed |
 | [dashboard-hides-armed-records](dashboard-hides-armed-records.md) | 2 | wrong answer | fixed |
+| [dashboard-overstates-a-group](dashboard-overstates-a-group.md) | 2 | wrong answer | **open** |
 | [dead-builder-shows-a-beaten-payment](dead-builder-shows-a-beaten-payment.md) | 2 | wrong answer | fixed |
 | [dead-builders-last-answer-still-counts](dead-builders-last-answer-still-counts.md) | 2 | wrong answer | fixed |
 | [delivered-counts-unpublished-builders](delivered-counts-unpublished-builders.md) | 2 | wrong answer | fixed |
@@ -689,6 +697,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [last-resort-keeps-wallets-on-a-frozen-server](last-resort-keeps-wallets-on-a-frozen-server.md) | 2 | broken promise | **open** |
 | [late-close-publishes-a-state-that-its-slot-has-ended](late-close-publishes-a-state-that-its-slot-has-ended.md) | 2 | broken promise | **open** |
 | [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
+| [late-payments-at-a-reorganization](late-payments-at-a-reorganization.md) | 2 | broken promise | **open** |
 | [later-arming-stays-parked](later-arming-stays-parked.md) | 2 | broken promise | fixed |
 | [ldk-example-arms-nothing-in-a-spike](ldk-example-arms-nothing-in-a-spike.md) | 2 | broken promise | **open** |
 | [ldk-example-drops-a-refused-sweep](ldk-example-drops-a-refused-sweep.md) | 2 | broken promise | fixed |
@@ -806,6 +815,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [conflict-of-a-large-ancestor-goes-unseen](conflict-of-a-large-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-pruned-parent-goes-unseen](conflict-of-a-pruned-parent-goes-unseen.md) | 3 | wrong answer | fixed |
 | [cut-off-node-answers-from-its-old-tip](cut-off-node-answers-from-its-old-tip.md) | 3 | wrong answer | fixed |
+| [dashboard-hides-what-it-found](dashboard-hides-what-it-found.md) | 3 | wrong answer | **open** |
 | [dearer-record-is-forgotten](dearer-record-is-forgotten.md) | 3 | wrong answer | fixed |
 | [deep-spender-is-not-named](deep-spender-is-not-named.md) | 3 | wrong answer | fixed |
 | [descendant-spoils-a-quote](descendant-spoils-a-quote.md) | 3 | wrong answer | fixed |
