@@ -167,6 +167,19 @@ tests:
               summary: Saved packages may have been lost. Restore a backup.
       - { alertname: FerroSavedIncomplete, eval_time: 2m }
 
+  - name: a restore holds closes back until they are released
+    interval: 1m
+    input_series:
+      - { series: 'ferro_armed_held', values: 0 2 0 }
+    alert_rule_test:
+      - alertname: FerroClosesHeld
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Armed closes are held back. Have the wallets arm their latest states again. If none that `listatrisk` names can have been revoked, call `markcomplete` with `release=true`.
+      - { alertname: FerroClosesHeld, eval_time: 2m }
+
   - name: blocks cannot be written
     interval: 1m
     input_series:

@@ -48,6 +48,12 @@ groups:
         annotations:
           summary: Armed records could not pay the going price, and `listatrisk` names them. There are {{ $value }}.
 
+      - alert: FerroClosesHeld
+        expr: ferro_armed_held > 0
+        labels: { severity: page }
+        annotations:
+          summary: Armed closes are held back. Have the wallets arm their latest states again. If none that `listatrisk` names can have been revoked, call `markcomplete` with `release=true`.
+
       - alert: FerroFewReceipts
         expr: ferro_courier_poorly_held_packages > 0
         for: 3m

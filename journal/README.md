@@ -184,6 +184,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [What is at risk](at-risk.md) | Reconciliations keep an index by bid and by deadline, through which the price and the tip move. |
 | [Accounts](accounts.md) | Everything saved has an owner, and each call brings its account from the server that has the passwords. |
 | [Charging accounts](charges.md) | One function charges a call for what it adds, and what cannot be refused is trimmed from the owner that has too much. |
+| [Held closes](held-closes.md) | A store that may be out of date publishes no close until its wallet or its operator says so. |
 | [Slots](slots.md) | A higher sequence ends the lower in one entry, and only a confirmed leader fires a record that has one. |
 | [Dashboard](dashboard.md) | It has routes of its own that do bounded work in a turn, instead of using the RPC. |
 | [The Electrum server](electrum.md) | One moment of chain and pool or an error, turns by address, and subscribers told from memory. |

@@ -43,4 +43,4 @@ A group which can commit nothing fires no slot.
 
 ## What is left
 
-A lone node that fires on a failed disk goes by its own tip afterwards. A node that is restored from an old backup cannot know of a later state. The manual says to arm the latest first.
+A lone node that fires on a failed disk goes by its own tip afterwards. A restored node cannot know of a later state, so it [holds its closes](held-closes.md).

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-796 of 922 are fixed, and 10 are physical limits.
+800 of 922 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -22,10 +22,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
 - A group without a leader does not outbid a ladder's rival until the deadline, so a cheap rival can confirm. ([Details](leaderless-ladder-loses-to-a-cheap-rival.md))
 - At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
-- A restore fires the backup's timed closes, although their states may have been revoked since. ([Details](restore-publishes-a-revoked-state.md))
 - A restore can revive a disarmed record that was backed up before it was given its `funding`. ([Details](restore-revives-a-record-from-before-its-funding.md))
 - A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
-- A group that returns to take its stand-in's merge can fire a state that was revoked meanwhile. ([Details](returning-group-publishes-a-state-revoked-at-its-stand-in.md))
 - Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -34,7 +32,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One account's many bumps can keep another from being told of a rival. ([Details](account-hides-a-rival-from-another.md))
 - An account with the name and password of `wallet_auth` is taken in silence, and strands that wallet's records and slots. ([Details](account-takes-over-the-wallets-password.md))
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
-- A damaged node can refuse a slot's latest state, and fire the older one at `markcomplete`. Abandon the older state first. ([Details](damaged-node-refuses-the-latest-state.md))
 - The dashboard shows a parent's own feerate, although a later child pays for it. ([Details](dashboard-calls-a-bumped-payment-cheap.md))
 - The dashboard's search denies armed records, and newer packages once you have paged back. ([Details](dashboard-denies-a-saved-package.md))
 - The dashboard overstates what a group with `copies = 3`, or with every member down, can still do. ([Details](dashboard-overstates-a-group.md))
@@ -83,7 +80,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
 - With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
-- A restore can offer a state that had fired, beside a higher one of its slot. ([Details](restore-brings-back-a-fired-lower-state.md))
 - A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses. ([Details](saturated-builder-does-not-recover.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
@@ -396,10 +392,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
 | [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | fixed |
 | [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | fixed |
-| [restore-publishes-a-revoked-state](restore-publishes-a-revoked-state.md) | 1 | broken promise | **open** |
+| [restore-publishes-a-revoked-state](restore-publishes-a-revoked-state.md) | 1 | broken promise | fixed |
 | [restore-revives-a-record-from-before-its-funding](restore-revives-a-record-from-before-its-funding.md) | 1 | broken promise | **open** |
 | [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | **open** |
-| [returning-group-publishes-a-state-revoked-at-its-stand-in](returning-group-publishes-a-state-revoked-at-its-stand-in.md) | 1 | broken promise | **open** |
+| [returning-group-publishes-a-state-revoked-at-its-stand-in](returning-group-publishes-a-state-revoked-at-its-stand-in.md) | 1 | broken promise | fixed |
 | [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [revoked-state-leaves-a-close-without-a-child](revoked-state-leaves-a-close-without-a-child.md) | 1 | broken promise | fixed |
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
@@ -474,7 +470,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [contested-record-hides-a-beaten-parent](contested-record-hides-a-beaten-parent.md) | 2 | wrong answer | fixed |
 | [cut-off-builder-gives-final-refusals](cut-off-builder-gives-final-refusals.md) | 2 | wrong answer | fixed |
 | [cut-off-leader-revives-a-disarmed-record](cut-off-leader-revives-a-disarmed-record.md) | 2 | wrong answer | fixed |
-| [damaged-node-refuses-the-latest-state](damaged-node-refuses-the-latest-state.md) | 2 | wrong answer | **open** |
+| [damaged-node-refuses-the-latest-state](damaged-node-refuses-the-latest-state.md) | 2 | wrong answer | fixed |
 | [dashboard-calls-a-bumped-payment-cheap](dashboard-calls-a-bumped-payment-cheap.md) | 2 | wrong answer | **open** |
 | [dashboard-denies-a-saved-package](dashboard-denies-a-saved-package.md) | 2 | wrong answer | **open** |
 | [dashboard-denies-receipts](dashboard-denies-receipts.md) | 2 | wrong answer | fixed |
@@ -739,7 +735,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [reserve-saves-no-fee-bump](reserve-saves-no-fee-bump.md) | 2 | broken promise | fixed |
 | [restart-beside-a-dead-member-stops-timed-closes](restart-beside-a-dead-member-stops-timed-closes.md) | 2 | broken promise | limit |
 | [resting-ladder-shows-a-dead-rung](resting-ladder-shows-a-dead-rung.md) | 2 | broken promise | fixed |
-| [restore-brings-back-a-fired-lower-state](restore-brings-back-a-fired-lower-state.md) | 2 | broken promise | **open** |
+| [restore-brings-back-a-fired-lower-state](restore-brings-back-a-fired-lower-state.md) | 2 | broken promise | fixed |
 | [restore-completes-no-group](restore-completes-no-group.md) | 2 | broken promise | fixed |
 | [restore-stops-an-older-member](restore-stops-an-older-member.md) | 2 | broken promise | fixed |
 | [returning-builder-lists-every-pool-in-turn](returning-builder-lists-every-pool-in-turn.md) | 2 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # damaged-node-refuses-the-latest-state
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on slots
 - **Cases:** `latest_state_can_be_armed_again_after_damage`
-- **Tests:** none
-
-## Known issue
-
-A damaged node can refuse a slot's latest state, and fire the older one at `markcomplete`. Abandon the older state first.
+- **Tests:** `a_held_state_that_is_due_refuses_the_next_until_it_is_abandoned`, `a_doubted_close_is_held_and_listed_until_the_operator_releases_it`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A lone node loses the 4 KiB page in which state 42 replaced 41, and starts `inco
 
 ## Cause
 
-saved/src/watch/claims.rs counts a row as due by the tip alone, although clearance holds it. While the store is incomplete, let a higher sequence end a lower state that no record offers. The cause is read.
+The refusal went by the tip alone, and its advice was for a state that is public. `markcomplete` cleared the only thing that held the old state back.
 
-## Left to try
+## Fix
 
-The refusal stays if the old state may have been shown. Its advice must then be true, and `markcomplete` must not fire that state.
+`markcomplete` no longer releases [a held close](../held-closes.md). The refusal stays, because the old state may have fired where its mark was lost. It now says that the state is held, and to abandon it only if it is already revoked. That frees the slot.
+
+## Cost
+
+One more call for that wallet.

@@ -1,15 +1,11 @@
 # restore-brings-back-a-fired-lower-state
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on slots
 - **Cases:** `restore_brings_no_lower_state_beside_a_higher_one`
-- **Tests:** none
-
-## Known issue
-
-A restore can offer a state that had fired, beside a higher one of its slot.
+- **Tests:** `a_fired_state_and_its_bump_end_beside_a_higher_sequence_from_another_store`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ State 41 fires and stays unconfirmed, and a backup is taken. The wallet abandons
 
 ## Cause
 
-Only rows are held against a slot's mark (saved/src/watch/draft.rs). A fired record has its claim too, but saved/src/calls/import.rs never looks. Import it as superseded under a higher mark, and let an imported mark end a lower state that has fired since. The cause is read.
+Only rows were held against a slot's highest sequence. A fired record had its slot too, but an import never looked.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A record whose slot has had a higher sequence ends before it is offered, whichever of the two arrives last. A bump takes the slot of the state that it has. One node no longer takes state 42 after 41 has fired, so the case now arms 42 only after the loss.
+
+## Cost
+
+A bump that d8508d99 saved after a firing has no slot, and is still restored.

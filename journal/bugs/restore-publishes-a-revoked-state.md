@@ -1,15 +1,11 @@
 # restore-publishes-a-revoked-state
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `a_restore_publishes_no_revoked_state`, `the_manuals_recovery_of_a_group_publishes_no_revoked_state`, `recovery_by_the_manual_publishes_no_revoked_state`
-- **Tests:** none
-
-## Known issue
-
-A restore fires the backup's timed closes, although their states may have been revoked since.
+- **Tests:** `a_doubted_close_is_held_and_listed_until_the_operator_releases_it`, `a_close_that_is_armed_again_fires_after_any_restart`, `a_restore_holds_a_close_without_a_slot_but_no_justice_and_no_claim`, `no_history_acknowledges_a_sequence_and_shows_a_lower_one`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A wallet arms states 1 and 2 of a slot, and revokes state 1. A backup from betwe
 
 ## Cause
 
-A slot is held back only while the store is `incomplete` (saved/src/watch/clearance.rs). An emptied group never is, and at a lone node the restore clears the mark by itself (ferro/src/packages/restore.rs). That is by reading, and the controls agree. Hold an imported row with a slot until its wallet arms that slot again, or the operator releases the restore. At the least hold it if the backup's stamp is under the ceiling, or if the row is already due, and have the manual take the survivor's backup first. f7429a71 has no slots.
+A slot was held back only while the store was `incomplete`. An emptied group never was, and at a lone node the restore cleared the mark by itself.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+An imported close is [held](../held-closes.md) until its wallet arms it again, or the operator releases it.
+
+## Cost
+
+A restored close can miss its HTLC, so it raises an alarm. The format has one more kind of row.

@@ -1,15 +1,11 @@
 # returning-group-publishes-a-state-revoked-at-its-stand-in
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `group_that_returns_to_its_stand_in_publishes_no_revoked_state`
-- **Tests:** none
-
-## Known issue
-
-A group that returns to take its stand-in's merge can fire a state that was revoked meanwhile.
+- **Tests:** `a_group_that_returns_to_its_stand_in_by_the_manual_fires_only_the_latest_state`, `a_stand_in_takes_no_new_state_until_the_operator_has_spoken`, `one_doubted_member_holds_its_whole_group`, `no_history_acknowledges_a_sequence_and_shows_a_lower_one`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A group has state 41 in a slot, and goes down. A stand-in is restored from its b
 
 ## Cause
 
-saved/src/watch/clearance.rs counts any complete store as sure, and an operator cannot say otherwise (docs/replication.md). Give the node a flag or setting that holds slots until a restore or `markcomplete`, and put it in that row. Until then, tell operators to empty the members and restore the stand-in's backup first. The cause is read. f7429a71 has no slots.
+Any complete store counted as sure, and an operator could not say otherwise.
 
-## Left to try
+## Fix
 
-The stand-in must not acknowledge the next state until the operator has said that the old store cannot start itself.
+A stand-in takes no new sequence until its operator says that the old store cannot start by itself. `ferro node --doubt` then has that store [hold its closes](../held-closes.md) when it returns.
+
+## Cost
+
+Two more steps for the operator, and wallets must arm their closes again after the return. Channels cannot advance at a stand-in until its `markcomplete`.

@@ -29,7 +29,7 @@ pub enum StartError {
     #[error("{0} holds no saved packages. Check `datadir`, and that its disk is mounted")]
     NothingSaved(PathBuf),
     /// A salvage would write files that the node cannot open.
-    #[error("{0} belongs to user {1}. Salvage as that user, with `sudo -u '#{1}'`")]
+    #[error("{0} belongs to user {1}. Run this as that user, with `sudo -u '#{1}'`")]
     OtherUser(PathBuf, u32),
     /// The saved packages cannot be read.
     #[error(transparent)]

@@ -39,6 +39,9 @@ pub struct Args {
     /// Keep what is intact of damaged saved packages, say what is lost, and exit. A start does that too
     #[arg(long, conflicts_with = "check")]
     salvage: bool,
+    /// Have the next start hold back every armed close, and exit. Run it on a stopped node that has had a stand-in, or whose data is a copy
+    #[arg(long, conflicts_with_all = ["check", "salvage"])]
+    doubt: bool,
     /// The launcher that started this node. The node dies with it
     #[arg(long, env = "FERRO_LAUNCHER_PID", hide = true)]
     launcher_pid: Option<i32>,
@@ -62,6 +65,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         println!("{}", config.id());
     } else if args.salvage {
         salvage(&config)?;
+    } else if args.doubt {
+        ferro_daemon::doubt(&config.node.datadir)?;
+        println!(
+            "The next start holds back every armed close, until its wallet arms it again or you call \
+             `markcomplete` with `release=true`"
+        );
     } else {
         keep_freed_memory();
         if ferro_daemon::run(config)? == Exit::Restart {

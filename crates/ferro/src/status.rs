@@ -157,11 +157,15 @@ fn figures(node: &Figures) -> Vec<(&'static str, String)> {
 }
 
 /// Nothing, if nothing is at risk.
-fn risks(Risks { at_risk, missed, armed_under_price, worst }: &Risks, tip: u32) -> Vec<String> {
+fn risks(
+    Risks { at_risk, missed, armed_under_price, held, worst }: &Risks,
+    tip: u32,
+) -> Vec<String> {
     let counts = [
         (*at_risk as u64, "open"),
         (*missed as u64, "of them late"),
         (*armed_under_price, "armed under the going price"),
+        (*held, "armed and held back"),
     ];
     let counts = counts.into_iter().filter(|(count, _)| *count > 0);
     let counts =

@@ -9,6 +9,7 @@ const REASONS = {
   refused: "It is refused",
   "missing-ancestor": "An ancestor of it is missing",
   late: "Nothing keeps it out any more",
+  held: "It is held back, since it may have been revoked",
 };
 
 export class Risks {
@@ -56,10 +57,11 @@ const name = ({ label, account }) => [
   label ? html("bdi", {}, label) : !account && span("quiet", "–"),
 ];
 
-function summary({ at_risk, missed, armed_under_price, going_price, may_be_stale }) {
+function summary({ at_risk, missed, armed_under_price, held, going_price, may_be_stale }) {
   return [
     missed > 0 && span("badge bad", `${plural(missed, "deadline")} missed`),
     at_risk > missed && span("badge warn", `${whole(at_risk - missed)} would miss the next block`),
+    held > 0 && span("badge warn", `${whole(held)} held back`),
     armed_under_price > 0 && span("badge warn", `${whole(armed_under_price)} armed under the price`),
     may_be_stale && span("badge quiet", "may be out of date"),
     span("quiet", `The next block takes ${rate(going_price)} sat/vB`),

@@ -179,6 +179,9 @@ pub struct Risks {
     pub missed: usize,
     /// The armed records that cannot pay the going price.
     pub armed_under_price: u64,
+    /// The armed closes that are held back.
+    #[serde(default)]
+    pub held: u64,
     /// The open one with the nearest deadline.
     pub worst: Option<Worst>,
 }
@@ -197,12 +200,27 @@ pub struct Worst {
 impl Risks {
     /// What an operator must see to. Wallets can rely on the node in spite of it.
     pub fn warning(&self) -> Option<String> {
-        let count = match self.missed {
+        let missed = (self.missed > 0).then(|| {
+            let count = match self.missed {
+                1 => "a saved package has missed its deadline".into(),
+                count => format!("{count} saved packages have missed their deadlines"),
+            };
+            format!("{count}: pay more, or abandon what `listatrisk` lists first")
+        });
+        missed.into_iter().chain(self.held_warning()).reduce(|one, next| format!("{one}\n{next}"))
+    }
+
+    /// The part of that which is about closes.
+    pub fn held_warning(&self) -> Option<String> {
+        let count = match self.held {
             0 => return None,
-            1 => "a saved package has missed its deadline".into(),
-            count => format!("{count} saved packages have missed their deadlines"),
+            1 => "an armed close is".into(),
+            count => format!("{count} armed closes are"),
         };
-        Some(format!("{count}: pay more, or abandon what `listatrisk` lists first"))
+        Some(format!(
+            "{count} held back: have the wallets arm their latest states again. If none that `listatrisk` \
+             lists can have been revoked, call `markcomplete` with `release=true`"
+        ))
     }
 }
 

@@ -160,8 +160,8 @@ pub use transfer::{Ancestor, Export, Import};
 pub use watch::ScanContext;
 use watch::Watcher;
 pub use watch::{
-    Armed, ArmedPage, ArmedQuery, Arming, BlockId, SearchJob, SearchOutcome, Spend, SpendCursor,
-    SpendPage, SpendState, Spender, WatchChange, WatchExport, WatchLimit, WatchStats,
+    Armed, ArmedPage, ArmedQuery, Arming, BlockId, DOUBT_MARK, SearchJob, SearchOutcome, Spend,
+    SpendCursor, SpendPage, SpendState, Spender, WatchChange, WatchExport, WatchLimit, WatchStats,
 };
 use work_queue::WorkQueue;
 
@@ -550,6 +550,7 @@ impl Saved {
     pub fn accuse(&mut self, loss: Loss) {
         let mark = self.reconciler.incomplete.insert(Incomplete { loss, position: u64::MAX });
         tracing::error!("{mark}");
+        self.watcher.doubt();
     }
 
     /// Clears the mark, and returns whether there was one.

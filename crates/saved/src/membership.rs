@@ -59,9 +59,11 @@ impl Saved {
         self.reconciler.records.store.has_failed_read.take()
     }
 
-    /// Whether it has records from before it joined that the other members may lack.
+    /// Whether it has records from before it joined, or a doubt, that the other members may lack.
     pub fn has_unlogged(&self) -> bool {
-        self.reconciler.records.catalog.has_records_from_before() || self.watcher.own_count() > 0
+        self.reconciler.records.catalog.has_records_from_before()
+            || self.watcher.own_count() > 0
+            || self.watcher.has_unwritten_doubt()
     }
 
     /// Takes the next committed entry. If that fails, it must be given again.

@@ -48,6 +48,20 @@ pub enum BadClaim {
          The slot takes no later one"
     )]
     Shown(u64),
+    /// The record with this txid is due, and is held back.
+    #[error(
+        "the time of this slot's record {0} has come, and it may have been sent before this store's \
+         loss or restore. It is held back now. Call `abandonpackage` on it only if you have already \
+         revoked it, and otherwise do not revoke that state"
+    )]
+    Held(Txid),
+    /// Another store may have the slot too.
+    #[error(
+        "this store was restored from another, which could still publish the old state, so do not \
+         revoke that. The operator must stop that store so that it cannot start by itself, and then \
+         call `markcomplete` here"
+    )]
+    Fenced,
     /// The record with this txid closes the same channel.
     #[error(
         "the armed record {0} closes this channel from another slot, and would still fire. Arm this \

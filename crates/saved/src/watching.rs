@@ -2,6 +2,7 @@
 
 use ferro_chain::{Chain, Tx, Txid};
 use ferro_pool::Pool;
+use ferro_wire::Moment;
 
 use super::catalog::Entry;
 use super::watch::{
@@ -48,6 +49,12 @@ impl Saved {
         let mut change = WatchChange::arm(armed).made_by(submitter, allowance);
         change.batch = batch;
         self.handle_watch(id, change, routing);
+    }
+
+    /// Takes the operator's word that no other store has these slots, and if it `releases`, that each held close is the
+    /// latest state. The reply comes once that is durable, and so is any doubt which rests on the mark `incomplete`.
+    pub fn vouch(&mut self, id: CallId, releases: bool, now: Moment) {
+        self.watcher.vouch(id, releases, now);
     }
 
     /// Takes a block that the disk keeps the tip from, and returns the parents in it that armed records await, or that

@@ -10,8 +10,15 @@ use super::Backend;
 use super::error::{Code, RpcError};
 
 /// The reads of saved records, which are sure only after a read index.
-const RECORD_READS: [&str; 6] =
-    ["getpackagestatus", "listaccounts", "listarmed", "listatrisk", "listpackages", "listspends"];
+const RECORD_READS: [&str; 7] = [
+    "getpackagestatus",
+    "listaccounts",
+    "listarmed",
+    "listatrisk",
+    "listpackages",
+    "listspends",
+    "markcomplete",
+];
 /// What else a router asks a leader without needing its pool.
 const POOLLESS_READS: [&str; 2] = ["getblockchaininfo", "exportancestor"];
 

@@ -202,6 +202,7 @@ fn chain_and_saved(page: &mut Page, node: &Node) {
     page.add("ferro_saved_missed_deadlines", "Open records that have missed their deadlines.", risks.missed as f64);
     page.add("ferro_armed_under_price", "Armed records that cannot pay the going price.",
         risks.armed_under_price as f64);
+    page.add("ferro_armed_held", "Armed closes that are held back.", risks.held as f64);
 }
 
 #[rustfmt::skip]

@@ -73,7 +73,7 @@ pub(super) async fn read(backend: &Backend, viewer: Option<Submitter>) -> Result
     warnings.extend(refused_accounts.as_ref().map(|_| hint.to_owned()));
     let needs_mending = !absent.is_empty()
         || refused_accounts.is_some()
-        || figures.risks.missed > 0
+        || figures.risks.warning().is_some()
         || backend.certificate.iter().flat_map(Certificate::warnings).next().is_some();
     let status = if status == "ok" && needs_mending { "degraded" } else { status };
     let node = Some(Figures { disk: disk_use.on(&backend.file.datadir), ..figures });

@@ -4,6 +4,7 @@
 //! also says whose records they are, in `store`.
 
 mod backup;
+mod closes;
 mod lines;
 mod order;
 mod origin;

@@ -15,7 +15,7 @@ use serde_json::json;
 use super::lines::{Line, lines_of};
 use super::origin::{Head, Verdict};
 use super::transfer::{DIGITS_PER_BATCH, Failures, call_each, import};
-use super::{list, order, progress};
+use super::{closes, list, order, progress};
 
 /// The records that a restore has yet to send, and what became of the others.
 #[derive(Default)]
@@ -71,9 +71,13 @@ pub async fn run(
     let raise =
         order::prepare(client, (&store, &backup), (!is_empty).then_some(path), settled).await;
     let raise = raise.context("nothing was restored")?;
+    if head.store.as_ref().is_some_and(|backup| backup.id != store.id) {
+        closes::fence(client).await?;
+    }
     let batch = Batch { skips_ended, raise, ..Batch::default() };
     let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
     bar.finish_and_clear();
+    closes::tell_of_held(client).await;
     // What has been lost meanwhile may be some of these.
     let now = list::<Target>(client, options).await?.store;
     let own = head.own_of(&store).filter(|_| store.runs.is_empty() || now.includes(&store));

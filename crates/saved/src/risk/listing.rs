@@ -107,6 +107,7 @@ impl Saved {
             at_risk,
             missed,
             armed_under_price: self.watcher.census().count_under(price.into(), viewer),
+            held: self.watcher.held_count(viewer),
             nearest_deadline_height: first.and_then(|it| risks.standing(it.1)?.deadline_height),
             worst,
         }
@@ -141,12 +142,10 @@ impl Saved {
         if has_room {
             let start = after.and_then(|it| it.checked_sub(ARMED)).unwrap_or(0) as u32;
             let wanted = (start, limit.saturating_sub(records.len()));
-            let page = self.watcher.under_price(
-                (price.into(), viewer),
-                wanted,
-                &reconciler.records.store,
-            )?;
-            records.extend(page.records.iter().filter_map(|(it, _)| describe_armed(it, price)));
+            let (page, held) =
+                self.watcher.at_risk((price.into(), viewer), wanted, &reconciler.records.store)?;
+            let describe = |it| describe_armed(it, held.contains(&it.id()), price);
+            records.extend(page.records.iter().filter_map(|(it, _)| describe(it)));
             cursor = page.next.map(|slot| ARMED | u128::from(slot));
         }
         let (height, stats) = (cx.tip_height(), self.risk_stats(price, viewer));
@@ -196,16 +195,18 @@ fn describe(
     }))
 }
 
-fn describe_armed(armed: &Armed, price: FeeRate) -> Option<AtRisk> {
-    let (feerate, label) = (armed.best?, armed.memo.label.clone());
+fn describe_armed(armed: &Armed, is_held: bool, price: FeeRate) -> Option<AtRisk> {
+    let feerate = armed.best.or(is_held.then_some(FeeRate::new(0, 1)))?;
+    let (label, hazard) =
+        (armed.memo.label.clone(), if is_held { Hazard::Held } else { Hazard::UnderPrice });
     let rungs = |(count, _)| Rungs { shown: 0, count: count as usize, top: feerate.into() };
     Some(AtRisk {
         txids: armed.shown_txids().into(),
         submitter: armed.owner,
         state: PackageState::Armed,
-        warning: Warning { label, hazard: Hazard::UnderPrice, deadline_height: None },
+        warning: Warning { label, hazard, deadline_height: None },
         feerate,
-        shortfall_sat: shortfall_sat(feerate, price),
+        shortfall_sat: armed.best.and_then(|best| shortfall_sat(best, price)),
         refusal: None,
         ladder: armed.ladder.map(rungs),
         funding: armed.funding,

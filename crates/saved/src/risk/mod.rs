@@ -28,6 +28,8 @@ pub enum Hazard {
     MissingAncestor,
     /// Nothing keeps it out now, but its deadline has passed.
     Late,
+    /// It is an armed close that may have been revoked, and does not fire.
+    Held,
 }
 
 /// How much is at risk.
@@ -39,6 +41,8 @@ pub struct RiskStats {
     pub missed: usize,
     /// The armed records that cannot pay the going price.
     pub armed_under_price: u64,
+    /// The armed closes that are held back.
+    pub held: u64,
     /// The nearest deadline of those at risk.
     pub nearest_deadline_height: Option<u32>,
     /// The last txid and the label of the first of them, if that can be read.
@@ -65,6 +69,7 @@ impl Hazard {
             Self::Refused => "refused",
             Self::MissingAncestor => "missing-ancestor",
             Self::Late => "late",
+            Self::Held => "held",
         }
     }
 }

@@ -14,7 +14,8 @@ use crate::{EventKind, LadderSubmission};
 #[derive(Default)]
 pub(super) struct TestLog {
     is_leading: bool,
-    awaits_records: bool,
+    pub awaits_records: bool,
+    pub has_third_format: bool,
     pub has_other_leader: bool,
     pub is_catching_up: bool,
     pub entries: Vec<Vec<u8>>,
@@ -42,6 +43,10 @@ impl Log for TestLog {
 
     fn restraint(&self) -> Restraint {
         Restraint::None
+    }
+
+    fn has_fourth_format(&self) -> bool {
+        !self.has_third_format
     }
 
     fn is_complete(&self) -> bool {
@@ -83,7 +88,25 @@ impl Log for TestLog {
     }
 }
 
+impl TestLog {
+    /// The next leader lacks the entries that were not committed.
+    pub fn drop_unapplied(&mut self) {
+        self.entries.truncate(self.applied);
+    }
+}
+
 impl Rig {
+    /// Starts with an empty pool. A member applies again what its disk lacks, and then leads.
+    pub(super) fn start_again(&mut self) {
+        self.restart();
+        if let Some(log) = &mut self.log {
+            (log.applied, log.is_leading) = (self.saved.applied().index as usize, false);
+            log.notes.clear();
+            self.apply_entries();
+            self.lead(true);
+        }
+    }
+
     pub(super) fn leader() -> Self {
         let mut rig = Self::new(Limits::default());
         rig.join_new_group();

@@ -11,8 +11,8 @@ use ferro_chain::hashing::sha256;
 use ferro_wire::{Moment, Reader, WireError};
 
 use super::codec::{Codec, codec_of_fields};
-use super::request::WatchChange;
-use super::row::{Finding, Item, Key, Own, Row, Stamped};
+use super::request::{Step, WatchChange};
+use super::row::{Amendment, Finding, Hold, Item, Key, Own, Row, Stamped};
 use super::scan::Scan;
 use super::slots::RowSlot;
 use super::table::{Table, read};
@@ -45,9 +45,26 @@ pub(super) struct Note {
 codec_of_fields!(Note: last_serial, items);
 
 impl Note {
+    /// A hold at its start stands for an amendment, and says that the closes after it were held.
     pub fn open(bytes: &[u8]) -> Result<(WatchChange, u64), WireError> {
-        Self::decode(bytes).map(|note| (WatchChange::copy(note.items), note.last_serial))
+        let Self { last_serial, mut items } = Self::decode(bytes)?;
+        let Some((Stamped(Item::Hold(hold), _), _)) = items.first() else {
+            return Ok((WatchChange { is_sound: true, ..WatchChange::copy(items) }, last_serial));
+        };
+        let amendment =
+            Amendment { doubts: hold.doubted, releases: hold.released, lifts: hold.fenced };
+        let mut change = WatchChange::copy(items.split_off(1));
+        change.steps.push_back(Step::Amend(amendment));
+        Ok((change, last_serial))
     }
+
+    pub fn amending(amendment: Amendment, table: &Table) -> Vec<u8> {
+        Self { last_serial: table.head.last_serial, items: vec![start_of(amendment)] }.encode()
+    }
+}
+
+fn start_of(Amendment { doubts, releases, lifts }: Amendment) -> (Stamped, Option<Finding>) {
+    (Stamped(Item::Hold(Hold { doubted: doubts, released: releases, fenced: lifts }), None), None)
 }
 
 /// Takes every row out of the log. The group is known to have had the entries up to `shared_index`.
@@ -101,7 +118,7 @@ impl Adoption {
         self.unnoted.map(|_| (Stamped(hand_over(store), Some(store.stamps.highest().next())), None))
     }
 
-    /// They are all tombstones, or none is.
+    /// They are all tombstones or none is, and all are held or none is.
     fn next_rows(
         &mut self,
         (table, scan): (&mut Table, &mut Scan),
@@ -111,7 +128,7 @@ impl Adoption {
             self.unnoted = Some(noted.map_or(0, |row| row.serial));
         }
         let own = table.slots.members_from(RowSlot(0)).take_while(|slot| table.is_own(*slot));
-        let (mut items, mut bytes, mut are_tombstones) = (Vec::new(), 0, None);
+        let (mut items, mut bytes, mut class) = (Vec::new(), 0, None);
         for slot in Vec::from_iter(own.take(ROWS_PER_NOTE)) {
             let Ok(Some(row)) = read::<Row>(Key::Row(slot), &records.store) else { continue };
             let Ok(is_needless) = is_needless((slot, &row), table, records) else { continue };
@@ -121,9 +138,11 @@ impl Adoption {
                 self.awaited.get_or_insert(slot);
                 continue;
             }
-            if *are_tombstones.get_or_insert(row.item.is_tombstone()) != row.item.is_tombstone() {
+            let own = (row.item.is_tombstone(), table.holds_back(slot, &row));
+            if matches!(row.item, Item::Hold(_)) || *class.get_or_insert(own) != own {
                 continue;
             }
+            items.extend((own.1 && items.is_empty()).then(|| start_of(Amendment::default())));
             let finding = read::<Finding>(Key::Finding(slot), &records.store).ok().flatten();
             let finding = finding.filter(|finding| finding.is_spend_of(&row));
             let item = (row.into_stamped(), finding);
@@ -147,6 +166,10 @@ pub(super) fn is_needless(
     let is_removed = table.is_removed(row, store)?;
     if is_removed || !table.is_own(slot) {
         return Ok(is_removed);
+    }
+    // It says which of the other own rows are held.
+    if matches!(row.item, Item::Hold(_)) {
+        return Ok(table.closes.members_from(RowSlot(0)).take(1).all(|it| !table.is_own(it)));
     }
     let known = if slot >= logged_from { shared_index } else { 0 };
     let is_handed_over = |end: Row| known == 0 && row.serial < end.serial && row.stamp < end.stamp;

@@ -429,6 +429,17 @@ impl Armed {
         })
     }
 
+    /// Whether it has a slot or spends its own funding, so that to publish it can forfeit a channel.
+    pub(super) fn is_close(&self) -> bool {
+        // A start must not hash a million justices, which lack that txid among their bytes.
+        let spends = |funding: OutPoint| {
+            let txid: &[u8] = funding.txid.as_ref();
+            self.txs.windows(txid.len()).any(|bytes| bytes[0] == txid[0] && bytes == txid)
+                && self.open().is_ok_and(|arming| arming.coins().any(|coin| coin == funding))
+        };
+        self.memo.claim.is_some() || self.funding.is_some_and(spends)
+    }
+
     pub(super) fn lacks_awaited_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {
         self.awaited.iter().any(|txid| is_missing(txid, pool, chain))
     }

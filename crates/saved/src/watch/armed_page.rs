@@ -41,6 +41,8 @@ pub struct ArmedPage {
     pub total: usize,
     /// The rows that were read, and that have fired or were not asked for.
     pub passed_over: usize,
+    /// Those of the records.
+    pub(super) slots: Vec<RowSlot>,
 }
 
 impl ArmedPage {
@@ -88,6 +90,7 @@ impl ArmedPage {
                 continue;
             };
             page.records.push((armed.clone(), row.stamp));
+            page.slots.push(slot);
             bytes += armed.disk_bytes();
             if bytes > MAX_BYTES {
                 break;

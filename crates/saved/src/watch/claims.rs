@@ -77,27 +77,38 @@ impl<'a> Vetting<'a> {
         if let Some(shown) = shown.filter(|shown| *shown < sequence) {
             return Ok(Some(BadClaim::Shown(shown)));
         }
-        let Some(highest) = highest.filter(|highest| *highest < sequence) else { return Ok(None) };
-        let olds = rows.iter().filter_map(|(slot, row)| Some((*slot, row.item.armed()?)));
-        let mut olds = olds.peekable();
-        if olds.peek().is_none() {
-            return Ok(self.has_rival((armed, arming))?.then_some(BadClaim::Shown(highest)));
+        if highest == Some(sequence) {
+            return Ok(None);
         }
-        for (slot, old) in olds {
-            if self.may_be_public((slot, old), arming)? {
+        let mut fault = table.is_fenced().then_some(BadClaim::Fenced);
+        let Some(highest) = highest else { return Ok(fault) };
+        let olds = rows.iter().filter_map(|(slot, row)| Some((*slot, row, row.item.armed()?)));
+        if olds.clone().all(|(slot, row, _)| table.holds_back(slot, row))
+            && self.has_rival((armed, arming))?
+        {
+            return Ok(Some(BadClaim::Shown(highest)));
+        }
+        for (slot, row, old) in olds {
+            let Ok(opened) = old.open() else { continue };
+            let is_due = self.signs.is_due(&opened);
+            if is_due && !table.holds_back(slot, row)
+                || self.is_public((slot, old), &opened, arming)?
+            {
                 return Ok(Some(BadClaim::Shown(highest)));
             }
+            // It may have fired where its mark was lost.
+            fault = fault.or(is_due.then(|| BadClaim::Held(name_of(old))));
         }
-        Ok(None)
+        Ok(fault)
     }
 
     /// Beside a `new` arming an old state shows even without `funding`: it is what double-spends that.
-    fn may_be_public(
+    fn is_public(
         &self,
         (slot, old): (RowSlot, &Armed),
+        arming: &Arming,
         new: &Arming,
     ) -> Result<bool, StorageError> {
-        let Ok(arming) = old.open() else { return Ok(false) };
         let coins = BTreeSet::from_iter(new.coins());
         let is_replaced = |tx: &&Tx| {
             tx.outpoints().any(|coin| coins.contains(&coin))
@@ -105,12 +116,11 @@ impl<'a> Vetting<'a> {
         };
         let is_unnamed = arming.closes().next().is_none();
         let replaced = arming.all_txs().filter(|_| is_unnamed).filter(is_replaced);
-        Ok(self.signs.is_due(&arming)
-            || self.signs.is_public((slot, old), &arming)?
+        Ok(self.signs.is_public((slot, old), arming)?
             || self.signs.knows_any(replaced, old.owner)?)
     }
 
-    /// A state that was disarmed has left no txid, and its wallet may have sent it since. So any other spend of the funding
+    /// A state that was disarmed or lost has left no txid, and its wallet may have sent it since. So any other spend of the funding
     /// counts as that state. Without `funding`, any double-spend by its own account does.
     fn has_rival(&self, (armed, arming): (&Armed, &Arming)) -> Result<bool, StorageError> {
         let Signs { pool, .. } = self.signs;

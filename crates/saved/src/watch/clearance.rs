@@ -1,7 +1,7 @@
 //! Holds back a row that [claims a slot](super::claims) until it is sure that no higher sequence has ended it.
 //!
 //! Any other row fires at each member, since a late justice loses more than a needless one. An old state loses the whole
-//! channel. So it fires only at a node that has lost no records, and in a group only at the leader, once a majority has
+//! channel. So it fires only if it is not [held](super::holds), and in a group only at the leader, once a majority has
 //! said after the row came due that it still leads. Its slot is first [marked](super::shown), for the next leader or the
 //! next start to find.
 
@@ -21,6 +21,8 @@ use crate::reconciler::Reconciler;
 const PERIOD: Duration = Duration::from_millis(100);
 /// How long a lone node waits for a mark to be written. A failed disk must not stop a close.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// A close that is due for longer is reported as held back. An election takes less.
+const ALARM_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Clearance {
@@ -52,6 +54,8 @@ struct Due {
     /// The one that must be confirmed for it.
     round: u64,
     since: Moment,
+    /// Since when it has waited only for its mark.
+    sure_since: Moment,
 }
 
 impl Clearance {
@@ -65,22 +69,33 @@ impl Clearance {
     ) -> bool {
         let ((begun, confirmed), is_marked) = (self.rounds, trace == Trace::Mark);
         let due = self.due.remove(&slot).filter(|due| due.serial == serial);
-        let since = due.filter(|_| is_sure).map_or(cx.clock.now, |due| due.since);
+        let since = due.map_or(cx.clock.now, |due| due.since);
+        let sure_since = due.filter(|_| is_sure).map_or(cx.clock.now, |due| due.sure_since);
         let is_clear = is_sure
             && match cx.log {
                 Some(_) => is_marked && due.is_some_and(|due| due.round <= confirmed),
-                None => is_marked || trace == Trace::DueRow && since + PATIENCE <= cx.clock.now,
+                None => {
+                    is_marked || trace == Trace::DueRow && sure_since + PATIENCE <= cx.clock.now
+                }
             };
         if is_sure && !is_marked {
             self.mark(slot, serial);
         }
-        self.due.extend((!is_clear).then_some((slot, Due { serial, round: begun + 1, since })));
+        self.due.extend(
+            (!is_clear).then_some((slot, Due { serial, round: begun + 1, since, sure_since })),
+        );
         is_clear
     }
 
     /// Has the slot of this row marked. If that fails, it must be asked for again.
     pub fn mark(&mut self, slot: RowSlot, serial: u64) {
         self.unmarked.insert(slot, serial);
+    }
+
+    /// The rows from `start` on that should have fired long ago.
+    pub fn stalled(&self, start: RowSlot) -> impl Iterator<Item = RowSlot> {
+        let due = self.due.range(start..).filter(|(_, due)| due.since + ALARM_AFTER < self.next_at);
+        due.map(|(slot, _)| *slot)
     }
 
     /// A lone node has written some marks.
@@ -136,7 +151,7 @@ impl Clearance {
         }
     }
 
-    /// The row is no longer due, after a reorganization.
+    /// The row is no longer due, after a reorganization, or is held.
     pub fn forget(&mut self, slot: RowSlot) {
         if self.due.remove(&slot).is_some() {
             self.unmarked.remove(&slot);
@@ -157,8 +172,8 @@ impl Clearance {
     }
 }
 
-/// Whether this node has every arming that was acknowledged, unless it has just been deposed.
+/// Whether a member has every arming that its group can have, unless it has just been deposed.
 pub(super) fn is_sure(reconciler: &Reconciler, cx: &Context<'_>) -> bool {
     let leads = |log: &dyn crate::Log| log.may_judge() && log.is_complete() && !log.has_left_out();
-    reconciler.incomplete.is_none() && cx.log.as_deref().is_none_or(leads)
+    cx.log.as_deref().is_none_or(|log| leads(log) && reconciler.incomplete.is_none())
 }

@@ -10,7 +10,9 @@ use super::armed::{Armed, Arming};
 use super::claims::Vetting;
 use super::entry::{Entry, Removals};
 use super::request::{MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
-use super::row::{Finding, Head, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Shown, Stamped};
+use super::row::{
+    Amendment, Finding, Head, Hold, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Shown, Stamped,
+};
 use super::shown::{Signs, former_mark};
 use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, read};
@@ -49,6 +51,8 @@ pub(super) struct PendingEntry<'a> {
     class: Option<(Source, bool)>,
     added: BTreeSet<RowId>,
     ended: BTreeSet<RowSlot>,
+    /// The table's, as this entry leaves it.
+    hold: Option<(RowSlot, Hold)>,
     signs: Signs<'a>,
     vetting: Vetting<'a>,
     /// Whether a leader of d8508d99 may follow this one.
@@ -120,6 +124,7 @@ impl<'a> PendingEntry<'a> {
             class: None,
             added: BTreeSet::new(),
             ended: BTreeSet::new(),
+            hold: table.hold(),
             signs,
             vetting: Vetting::new(signs),
             may_revert: !cx.has_fourth_format(),
@@ -164,7 +169,7 @@ impl<'a> PendingEntry<'a> {
         self.class = Some((change.source, change.is_removal()));
         // A call that has seen the whole log is never late.
         let after = after.filter(|after| *after < self.entry.judged_at);
-        let before = (self.entry.rows.len(), self.entry.findings.len());
+        let before = (self.entry.rows.len(), self.entry.findings.len(), self.hold);
         while self.room > 0
             && change.next_item().is_none_or(|item| item.claim().is_none() || !self.is_added(item))
             && let Some(step) = change.steps.pop_front()
@@ -179,6 +184,8 @@ impl<'a> PendingEntry<'a> {
                     self.remove((removal, owner, stamp), after, change)
                 }
                 Step::Add(stamped, finding) => self.put((stamped, finding), after, change),
+                Step::Amend(amendment) => self.amend(amendment, false).map(|()| true),
+                Step::Fence => self.amend(Amendment::default(), true).map(|()| true),
                 Step::Show { slot, serial } => self.show((slot, serial), change).map(|()| true),
                 Step::End { slot, serial, ending } => match self.row_in(slot) {
                     Ok(Some(row)) if row.serial == serial => {
@@ -190,6 +197,7 @@ impl<'a> PendingEntry<'a> {
             if is_timely != Ok(true) {
                 self.entry.rows.truncate(before.0);
                 self.entry.findings.truncate(before.1);
+                self.hold = before.2;
                 self.room = 0;
                 let void = |_| Reply::Void { committed: self.entry.judged_at, has_ended: true };
                 return Err(is_timely.map_or_else(Reply::StorageFailed, void).into());
@@ -303,6 +311,7 @@ impl<'a> PendingEntry<'a> {
         let (slot, serial) = match &copy {
             Some((slot, held)) if is_copy && outranks(held, stamp) => (*slot, held.serial),
             _ => {
+                let is_copy = is_copy && self.counts_as_copy(&item, copy.as_ref(), change)?;
                 let stamps = &self.records.store.stamps;
                 let stamp = stamp.unwrap_or_else(|| stamps.take(self.clock));
                 change.outcome = ImportOutcome::Saved;
@@ -320,6 +329,52 @@ impl<'a> PendingEntry<'a> {
         };
         self.entry.findings.extend(finding.map(|finding| (slot, Finding { serial, ..*finding })));
         Ok(true)
+    }
+
+    /// A close that does is [held](super::holds). One that could fire here or at its member a moment ago still can.
+    fn counts_as_copy(
+        &mut self,
+        item: &Item,
+        old: Option<&(RowSlot, Row)>,
+        change: &WatchChange,
+    ) -> Result<bool, StorageError> {
+        if !item.armed().is_some_and(Armed::is_close) {
+            return Ok(true);
+        }
+        let is_free = |(slot, old): &(RowSlot, Row)| {
+            old.item.claim() == item.claim()
+                && self.table.closes.contains(*slot)
+                && !self.table.holds_back(*slot, old)
+        };
+        if change.is_sound || old.is_some_and(is_free) {
+            return Ok(false);
+        }
+        self.amend(Amendment::default(), false).map(|()| true)
+    }
+
+    /// The first hold releases the copies that an earlier release has imported.
+    fn amend(&mut self, amendment: Amendment, fences: bool) -> Result<(), StorageError> {
+        let (last_serial, (slot, old)) = (self.entry.head.last_serial, self.hold.unzip());
+        let mut new = old.unwrap_or(Hold { released: last_serial, ..Hold::default() });
+        new = Hold { fenced: if fences { last_serial + 1 } else { new.fenced }, ..new };
+        let new = new.amended(amendment);
+        if old == Some(new) {
+            return Ok(());
+        } else if self.may_revert {
+            return Err(StorageError::Failed("this needs every member to be upgraded".into()));
+        }
+        let slot = slot.or_else(|| self.gaps.next()).expect("the gaps have no end");
+        let stamp = self.records.store.stamps.take(self.clock);
+        let Entry { head, judged_at, rows, .. } = &mut self.entry;
+        head.last_serial += 1;
+        let (serial, item) = (head.last_serial, Item::Hold(new));
+        let row = Some(Row { serial, judged_at: *judged_at, stamp, is_copy: false, item });
+        match rows.iter_mut().find(|(own, _)| *own == slot) {
+            Some((_, earlier)) => *earlier = row,
+            None => rows.push((slot, row)),
+        }
+        self.hold = Some((slot, new));
+        Ok(())
     }
 
     /// Ends the rows that claim a slot by lower sequences, but for the one that is about to be `renewed`. A tombstone then
@@ -501,7 +556,7 @@ impl<'a> PendingEntry<'a> {
         Ok(())
     }
 
-    /// A row that is about to go may be all that tells of a public state.
+    /// A row that is about to go may be all that tells of a public state. One that is held has not fired here.
     fn keep_shown(
         &mut self,
         (slot, row): (RowSlot, &Row),
@@ -510,7 +565,8 @@ impl<'a> PendingEntry<'a> {
         if let Some(armed) = row.item.armed()
             && let Some(shown) = Shown::of(armed)
             && let Ok(arming) = armed.open()
-            && (self.signs.is_due(&arming) || self.signs.is_public((slot, armed), &arming)?)
+            && (self.signs.is_due(&arming) && !self.table.holds_back(slot, row)
+                || self.signs.is_public((slot, armed), &arming)?)
         {
             self.mark(shown.into_item(), change)?;
         }

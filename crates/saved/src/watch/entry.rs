@@ -9,7 +9,7 @@ use ferro_chain::ChainView;
 
 use super::codec::{Codec, codec_of_fields};
 use super::ended::EndedRow;
-use super::row::{Finding, Head, Key, Row, RowId};
+use super::row::{Finding, Head, Item, Key, Row, RowId};
 use super::scan::Scan;
 use super::slots::RowSlot;
 use super::table::{Table, missing, read};
@@ -103,7 +103,7 @@ impl Entry {
         let (mut own_rows, mut serials) = (BTreeMap::new(), BTreeMap::new());
         for (slot, new) in self.rows.iter().filter_map(|(slot, row)| Some((*slot, row.as_ref()?))) {
             serials.extend((!self.findings.is_empty()).then_some((slot, new.serial)));
-            if table.has_own() {
+            if table.has_own() && !matches!(new.item, Item::Hold(_)) {
                 let mut copies = table.copies_of(&new.item, store)?;
                 copies.retain(|(slot, own)| table.is_own(*slot) && own.stamp <= new.stamp);
                 own_rows.extend(copies);
@@ -146,7 +146,7 @@ impl Entry {
             None => !table.tombstones.contains(*slot),
             Some(Row { item, .. }) => match Kind::of(item) {
                 Some(kind) => kind == Kind::Arming,
-                None => item.is_tombstone() && !arms,
+                None => matches!(item, Item::Tombstone(..) | Item::Hold(_)) && !arms,
             },
         })
     }

@@ -144,7 +144,7 @@ impl WatchChange {
                     Removal::Channel(funding) => Some((Subject::Channel(funding), Wish::End)),
                     Removal::Claims(..) => None,
                 },
-                Item::HandOver(_) => None,
+                Item::HandOver(_) | Item::Hold(_) => None,
             };
             history.note(*stamp, wish);
         }

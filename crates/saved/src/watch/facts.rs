@@ -27,7 +27,8 @@ impl WatchChange {
                 Item::Tombstone(Removal::Channel(funding), _) => What::Disarm(*funding),
                 Item::Watch(..)
                 | Item::Tombstone(Removal::Watch(_) | Removal::Claims(..), _)
-                | Item::HandOver(_) => {
+                | Item::HandOver(_)
+                | Item::Hold(_) => {
                     return None;
                 }
             };

@@ -10,7 +10,7 @@
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`shown`], [`claims`], [`entry`], [`trimming`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
-//! | [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`removal`], [`ended`] | Firing and ending armed rows. |
+//! | [`holds`], [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`removal`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
 mod adoption;
@@ -30,6 +30,7 @@ mod entry;
 mod export;
 #[cfg(any(test, feature = "audit"))]
 mod facts;
+mod holds;
 mod lateness;
 mod listing;
 mod parents;
@@ -48,7 +49,7 @@ mod trimming;
 mod unapplied;
 mod waking;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, ChainView, Tx, Txid};
@@ -73,6 +74,8 @@ use codec::{Codec, VERSION};
 use entry::{Entry, Removals};
 pub use export::WatchExport;
 pub(super) use export::WatchSnapshot;
+pub use holds::DOUBT_MARK;
+use holds::Holds;
 pub use listing::{SpendCursor, SpendPage};
 pub(super) use parents::Parents;
 pub use request::{WatchChange, WatchLimit};
@@ -110,6 +113,7 @@ pub(super) struct Watcher {
     waking: Waking,
     unapplied: Unapplied,
     adoption: Adoption,
+    holds: Holds,
     /// Rows that have fired, and that an `abandonarmed` is about to remove.
     leaving: Vec<RowSlot>,
     /// The abandonments under way that may end rows. The RPC server bounds these.
@@ -130,6 +134,7 @@ impl Watcher {
             removals,
             changes,
             adoption: Adoption::default(),
+            holds: Holds::default(),
             leaving: Vec::new(),
             abandoning: BTreeMap::new(),
             unapplied: Unapplied::default(),
@@ -154,7 +159,7 @@ impl Watcher {
             salvage::raise_floor(KeyedHasher::new(self.seed).hash("floor"), &mut self.table, store);
             salvage::end_again(&mut self.table, store)?;
         }
-        Ok(())
+        holds::doubt_at_start(&mut self.table, false, store)
     }
 
     /// All is loaded, and shows the changes up to `index`.
@@ -222,15 +227,56 @@ impl Watcher {
         &self.table.census
     }
 
-    /// So many of the armed records from a slot on that cannot pay `price`.
-    pub fn under_price(
+    /// So many of the armed records from a slot on that are held back or cannot pay `price`, and the ids of the former.
+    pub fn at_risk(
         &self,
-        sought: (Priority, Option<Submitter>),
+        (price, viewer): (Priority, Option<Submitter>),
         (start, limit): (u32, usize),
         store: &Store,
-    ) -> Result<ArmedPage, StorageError> {
-        let slots = self.table.census.under(sought, RowSlot(start));
-        ArmedPage::of((slots, limit), |_| true, &self.table, store)
+    ) -> Result<(ArmedPage, BTreeSet<Txid>), StorageError> {
+        let [held, stalled] = self.held(viewer, RowSlot(start)).map(|it| it.take(limit + 1));
+        let held = BTreeSet::from_iter(held.chain(stalled));
+        let under = self.table.census.under((price, viewer), RowSlot(start)).take(limit + 1);
+        let slots = BTreeSet::from_iter(under.chain(held.iter().copied())).into_iter();
+        let page = ArmedPage::of((slots, limit), |_| true, &self.table, store)?;
+        let records = page.slots.iter().zip(&page.records).filter(|(slot, _)| held.contains(slot));
+        let ids = records.map(|(_, (armed, _))| armed.id()).collect();
+        Ok((page, ids))
+    }
+
+    /// How many closes are held back.
+    pub fn held_count(&self, viewer: Option<Submitter>) -> u64 {
+        self.held(viewer, RowSlot(0)).into_iter().flatten().count() as u64
+    }
+
+    /// Those that are held, and those that get no clearance.
+    fn held(
+        &self,
+        viewer: Option<Submitter>,
+        start: RowSlot,
+    ) -> [impl Iterator<Item = RowSlot>; 2] {
+        let Table { held, fired, census, .. } = &self.table;
+        let kinds: [Box<dyn Iterator<Item = RowSlot>>; 2] =
+            [Box::new(held.members_from(start)), Box::new(self.waking.clearance.stalled(start))];
+        let is_shown = move |slot: &RowSlot| {
+            !fired.contains(*slot) && (viewer.is_none() || census.owner(*slot).is_shown_to(viewer))
+        };
+        kinds.map(|slots| slots.filter(is_shown))
+    }
+
+    /// Holds every close that the group has.
+    pub fn doubt(&mut self) {
+        (self.table.unwritten_doubt, self.table.doubts_own) = (Some(u64::MAX), true);
+        self.table.doubt_closes();
+    }
+
+    /// Whether the other members have yet to hear of that.
+    pub fn has_unwritten_doubt(&self) -> bool {
+        self.table.unwritten_doubt.is_some()
+    }
+
+    pub fn vouch(&mut self, id: CallId, releases: bool, now: Moment) {
+        self.holds.vouch(id, releases, now);
     }
 
     pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
@@ -304,7 +350,7 @@ impl Watcher {
             own => self.table.set_own(own.unwrap_or_default()),
         }
         self.adoption = Adoption::of(&self.table);
-        Ok(())
+        holds::doubt_at_start(&mut self.table, true, store)
     }
 
     /// See [`adoption::disown`].
@@ -435,6 +481,7 @@ impl Watcher {
         self.changes
             .poll_timeout()
             .min(waking_at)
+            .min(self.holds.poll_timeout(&self.table))
             .min(self.adoption.poll_timeout(&self.table))
             .min(self.scan.poll_timeout(&self.table, is_ready))
     }
@@ -469,6 +516,11 @@ impl Watcher {
             }
         }
         _ = self.end_disarmed(reconciler, cx.chain);
+        self.holds.run_slice(
+            (&mut self.table, &mut self.changes),
+            &mut reconciler.records.store,
+            cx,
+        );
         self.adoption.run_slice((&mut self.table, &mut self.scan), &mut reconciler.records, cx);
         self.changes.advance(&self.table, &self.removals, (calls, &mut reconciler.records), cx);
     }

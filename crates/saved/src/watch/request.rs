@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use ferro_chain::{OutPoint, Txid};
 
 use super::armed::Armed;
-use super::row::{Finding, Item, Removal, Stamped};
+use super::row::{Amendment, Finding, Item, Removal, Stamped};
 use super::slots::RowSlot;
 use crate::{Allowance, BatchId, Ending, ImportOutcome, Submitter, Timestamp};
 
@@ -23,6 +23,8 @@ pub struct WatchChange {
     pub(crate) caller: (Submitter, Option<Allowance>),
     /// For the tombstone that is next: where its channel's rows go on.
     pub(super) progress: RowSlot,
+    /// Whether its copies are from a member that did not [hold](super::holds) them.
+    pub(super) is_sound: bool,
     /// What has become of copies so far.
     pub(super) outcome: ImportOutcome,
 }
@@ -43,6 +45,10 @@ pub(super) enum Step {
     Add(Stamped, Option<Box<Finding>>),
     /// [Marks](super::shown) the state in this row as shown, if that still has this serial.
     Show { slot: RowSlot, serial: u64 },
+    /// Changes the table's [hold](super::holds), or makes one.
+    Amend(Amendment),
+    /// Has the table take no new sequence, since it is about to get another store's rows.
+    Fence,
     /// Removes the row in this slot, if it still has this serial. Without an ending, nobody is told.
     End { slot: RowSlot, serial: u64, ending: Option<Ending> },
 }
@@ -94,6 +100,11 @@ impl WatchChange {
         Self::call([Item::Armed(Box::new(armed))])
     }
 
+    /// Begins the restore of another store's backup. That store could still fire a state which this one has replaced.
+    pub fn fence() -> Self {
+        Self::of(Source::Copy, [Step::Fence])
+    }
+
     /// Makes a call that of an account. Copies keep their owners.
     pub fn made_by(mut self, owner: Submitter, allowance: Option<Allowance>) -> Self {
         if self.source == Source::Call {
@@ -137,6 +148,7 @@ impl WatchChange {
             batch: None,
             caller: Default::default(),
             progress,
+            is_sound: false,
             outcome: ImportOutcome::Known,
         }
     }

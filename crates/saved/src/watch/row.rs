@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ferro_chain::{BlockHash, ChainView, OutPoint, Tx, Txid};
+use ferro_chain::{BlockHash, ChainView, GENESIS_TXID, OutPoint, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_wire::{Reader, WireError, Writer};
 
@@ -41,6 +41,8 @@ pub(super) enum Key {
     Size,
     /// The lowest slot that a lone node may use, once it has been [salvaged](super::salvage).
     Floor,
+    /// See [`DOUBT_MARK`](super::holds::DOUBT_MARK).
+    Doubt,
 }
 
 /// What a wallet has asked for. Every member has the same.
@@ -69,6 +71,28 @@ pub(super) enum Item {
     Tombstone(Removal, Submitter),
     /// The member whose store's id has this hash has [handed over](super::adoption) all its own rows.
     HandOver(Txid),
+    /// It is in no backup. Without it, no close is held.
+    Hold(Hold),
+}
+
+/// Which closes are [held](super::holds).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Hold {
+    /// Those up to this serial.
+    pub doubted: u64,
+    /// And the copies above this one.
+    pub released: u64,
+    /// The serial at which another store's backup was restored, or 0 once the operator has said that this is the only one.
+    pub fenced: u64,
+}
+
+/// A change of that. Each field is the last serial that it bears on, or 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Amendment {
+    pub doubts: u64,
+    pub releases: u64,
+    /// For the fence.
+    pub lifts: u64,
 }
 
 /// What a wallet has removed.
@@ -102,6 +126,7 @@ pub(super) enum RowId {
     Armed(Txid),
     Tombstone(Removal, Submitter),
     HandOver(Txid),
+    Hold,
 }
 
 /// What every change of the rows also writes.
@@ -177,11 +202,12 @@ impl Key {
             Self::Own,
             Self::Size,
             Self::Floor,
+            Self::Doubt,
         ];
         kinds.into_iter().find(|kind| kind.number() == key).ok_or(WireError::Invalid("key"))
     }
 
-    pub fn number(self) -> u64 {
+    pub const fn number(self) -> u64 {
         let (kind, RowSlot(slot)) = match self {
             Self::Row(slot) => (0, slot),
             Self::Finding(slot) => (1, slot),
@@ -190,8 +216,9 @@ impl Key {
             Self::Own => (2, RowSlot(2)),
             Self::Size => (2, RowSlot(3)),
             Self::Floor => (2, RowSlot(4)),
+            Self::Doubt => (2, RowSlot(5)),
         };
-        KEYS.start + (kind << u32::BITS) + u64::from(slot)
+        KEYS.start + (kind << u32::BITS) + slot as u64
     }
 }
 
@@ -219,7 +246,7 @@ impl Item {
         match self {
             Self::Watch(_, owner) | Self::Tombstone(_, owner) => *owner,
             Self::Armed(armed) => armed.owner,
-            Self::HandOver(_) => Submitter::WALLET,
+            Self::HandOver(_) | Self::Hold(_) => Submitter::WALLET,
         }
     }
 
@@ -227,7 +254,7 @@ impl Item {
         match self {
             Self::Watch(_, owner) | Self::Tombstone(_, owner) => *owner = new,
             Self::Armed(armed) => armed.owner = new,
-            Self::HandOver(_) => {}
+            Self::HandOver(_) | Self::Hold(_) => {}
         }
     }
 
@@ -248,6 +275,7 @@ impl Item {
             }
             Self::Tombstone(removal, owner) => RowId::Tombstone(*removal, *owner),
             Self::HandOver(store) => RowId::HandOver(*store),
+            Self::Hold(_) => RowId::Hold,
         }
     }
 
@@ -258,6 +286,8 @@ impl Item {
             Self::Armed(_) => self.claim().map(|(key, _)| Subject::Tx(key)),
             Self::Tombstone(removal, _) => Some(removal.subject()),
             Self::HandOver(store) => Some(Subject::Tx(*store)),
+            // No block or pool brings that.
+            Self::Hold(_) => Some(Subject::Tx(*GENESIS_TXID)),
         };
         let txids =
             self.armed().into_iter().flat_map(|armed| armed.txids.iter().chain(&armed.awaited));
@@ -347,6 +377,7 @@ impl Item {
                 key.write(bytes.u8(flag | 8)).u64(*sequence)
             }
             Self::HandOver(store) => store.write(bytes.u8(flag | 6)),
+            Self::Hold(hold) => hold.write(bytes.u8(flag | 9)),
         };
         let bytes = self.owner().account().into_iter().fold(bytes, |bytes, id| bytes.u32(id));
         let bytes = sightings.iter().fold(bytes, |bytes, sightings| sightings.write(bytes));
@@ -376,6 +407,7 @@ impl Codec for Stamped {
                 Item::Armed(armed)
             }
             8 => Item::Tombstone(Removal::Claims(reader.txid()?, reader.u64()?), owner),
+            9 => Item::Hold(Codec::read(reader)?),
             _ => return Err(WireError::Invalid("kind of row")),
         };
         if kind & HAS_ACCOUNT != 0 {
@@ -428,6 +460,7 @@ impl Codec for Spender {
 }
 
 codec_of_fields!(Head: id, last_serial);
+codec_of_fields!(Hold: doubted, released, fenced);
 codec_of_fields!(Own: end, logged_from, shared_index);
 codec_of_fields!(Size: index_words, fundings);
 codec_of_fields!(BlockId: height, hash);

@@ -9,7 +9,7 @@ use ferro_wire::WireError;
 use super::armed::Armed;
 use super::census::Census;
 use super::codec::Codec;
-use super::row::{BlockId, Finding, Head, Item, Key, Mark, Own, Removal, Row, Shown, Size};
+use super::row::{BlockId, Finding, Head, Hold, Item, Key, Mark, Own, Removal, Row, Shown, Size};
 use super::slots::{RowSlot, RowSlotSet};
 use super::tombstones::TombstonesByAge;
 use crate::disk::Store;
@@ -46,6 +46,15 @@ pub(super) struct Table {
     pub census: Census,
     /// Those of them that claim a wallet's slot.
     pub claimants: RowSlotSet,
+    /// Those that are [closes](super::holds), and the ones among them that the last check found held.
+    pub closes: RowSlotSet,
+    pub held: RowSlotSet,
+    /// A member may have some of its own beside its group's.
+    pub holds: BTreeMap<RowSlot, Hold>,
+    /// The serial up to which this node doubts its closes, until a hold says so.
+    pub unwritten_doubt: Option<u64>,
+    /// Whether a member doubts those of its own.
+    pub doubts_own: bool,
     /// For each that has a funding outpoint, that outpoint's tag and then its slot.
     by_funding: BTreeSet<u64>,
     /// The same during a start, since a tree is quicker to build at once, and smaller then.
@@ -110,6 +119,11 @@ impl Table {
             armed_bytes,
             census: Census::default(),
             claimants: RowSlotSet::default(),
+            closes: RowSlotSet::default(),
+            held: RowSlotSet::default(),
+            holds: BTreeMap::new(),
+            unwritten_doubt: None,
+            doubts_own: false,
             by_funding,
             loaded_fundings: Vec::with_capacity(
                 size.fundings as usize + SIZE_STEP.min(size.fundings) as usize,
@@ -152,7 +166,7 @@ impl Table {
                 }
             }
             Key::Head => self.head = Head::decode(bytes)?,
-            Key::Mark | Key::Own | Key::Size | Key::Floor => {}
+            Key::Mark | Key::Own | Key::Size | Key::Floor | Key::Doubt => {}
         }
         Ok(())
     }
@@ -313,6 +327,11 @@ impl Table {
         }
     }
 
+    /// Has each close checked, since what is held may have changed.
+    pub fn doubt_closes(&mut self) {
+        self.closes.members_from(RowSlot(0)).for_each(|slot| self.unchecked_armed.insert(slot));
+    }
+
     /// Takes a row for a free slot. The caller writes it.
     pub fn insert(&mut self, slot: RowSlot, row: &Row, store: &mut Store) {
         // A refill brings rows that are older than some which have been checked.
@@ -322,6 +341,7 @@ impl Table {
         match row.item {
             Item::Tombstone(Removal::Channel(funding), _) => self.just_disarmed.push(funding),
             Item::Tombstone(Removal::Claims(key, _), _) => self.just_claimed.push(key),
+            Item::Hold(_) => self.doubt_closes(),
             _ => {}
         }
         if let Some(funding) = self.add(slot, row) {
@@ -348,6 +368,8 @@ impl Table {
         self.census.count(slot, &row.item, false);
         let Self { watches, tombstones, listeners, claimants, .. } = self;
         [watches, tombstones, listeners, claimants].into_iter().for_each(|set| set.remove(slot));
+        [&mut self.closes, &mut self.held].into_iter().for_each(|set| set.remove(slot));
+        self.holds.remove(&slot);
         let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
         [slots, armed, unchecked, unchecked_armed, woken, fired, ending]
             .into_iter()
@@ -436,6 +458,7 @@ impl Table {
                 self.armed.insert(slot);
                 self.armed_bytes += armed.disk_bytes();
                 armed.memo.claim.is_some().then(|| self.claimants.insert(slot));
+                armed.is_close().then(|| self.closes.insert(slot));
                 // The very next arming must find it, if that spends the same coin.
                 let may_contest = armed.awaited.is_empty() || armed.memo.claim.is_some();
                 if let Some(Ok(arming)) = may_contest.then(|| armed.open()) {
@@ -446,6 +469,7 @@ impl Table {
                 self.tombstones.insert(slot);
                 self.tombstones_by_age.count(slot, row, true);
             }
+            Item::Hold(hold) => _ = self.holds.insert(slot, *hold),
             Item::HandOver(_) => {}
         }
         if self.mark.is_none_or(|mark| row.serial > mark.serial) {

@@ -68,11 +68,16 @@ impl Unapplied {
     }
 }
 
-/// Those that the entries would add, and not remove again. One that claims a slot needs a leader.
+/// Those that the entries would add, and not remove again. One that claims a slot needs a leader, and a restored close
+/// is held.
 fn armed_rows(log: &dyn Log) -> BTreeMap<RowSlot, Row> {
     let entries = log.unapplied().into_iter().filter_map(|(_, bytes)| Entry::decode(&bytes).ok());
     let last = BTreeMap::from_iter(entries.flat_map(|entry| entry.rows));
-    let may_fire = |row: &Row| row.item.armed().is_some() && row.item.claim().is_none();
+    let may_fire = |row: &Row| {
+        row.item
+            .armed()
+            .is_some_and(|it| it.memo.claim.is_none() && !(row.is_copy && it.is_close()))
+    };
     let armed = |(slot, row): (_, Option<Row>)| Some((slot, row.filter(may_fire)?));
     last.into_iter().filter_map(armed).collect()
 }

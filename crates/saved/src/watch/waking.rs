@@ -157,7 +157,8 @@ impl Waking {
         let is_buried = noted_block(slot, &row, &reconciler.records.store)
             .filter(|block| block.height > 0 && block.is_in(cx.chain))
             .is_some_and(|block| self.buried_at(block) <= cx.agreed_height)
-            && !Parents::of((&arming, armed), reconciler, cx).ok()?.missing.is_empty();
+            && (is_held((slot, &row), &arming, table, cx)
+                || !Parents::of((&arming, armed), reconciler, cx).ok()?.missing.is_empty());
         let fired = row.fired(armed, arming, table.index_of(slot, &row));
         let ending = match fired.standing(reconciler, cx).ok()? {
             _ if is_buried => Some(Ending::Buried),
@@ -193,7 +194,7 @@ impl Waking {
         }
         // Nearly every row ends here, before its transactions are hashed.
         if is_awaiting
-            && armed.memo.claim.is_none()
+            && !parts.table.closes.contains(slot)
             && row.item.subjects().all(|it| records.catalog.candidates(it).next().is_none())
         {
             self.follow_funding((slot, &row), parts, cx);
@@ -209,20 +210,19 @@ impl Waking {
         // Nothing would tell when only its fee begins to keep a saved parent out.
         let is_awaiting = is_awaiting
             && armed.awaited.iter().any(|txid| parents.has_no_trace_of(txid, parts.reconciler));
-        let is_closed = !parents.missing.is_empty() && self.follow_funding((slot, &row), parts, cx);
-        if !is_closed {
-            note((slot, &row), BlockId::at(0, cx.chain), &mut parts.reconciler.records.store);
-        }
+        let is_held = is_held((slot, &row), &arming, parts.table, cx);
+        self.review_funding((slot, &row), (is_held, !parents.missing.is_empty()), parts, cx);
         // The index does not know a parent that was there at the arming, so no block would tell of its return.
         let lock = match parents.missing.is_empty() {
             true => arming.lock(chain),
             false => Some(Lock::Height(chain.tip().height + 1)),
         };
-        lock.inspect(|_| self.clearance.forget(slot));
+        (is_held || lock.is_some()).then(|| self.clearance.forget(slot));
         match lock {
             Some(_) if is_awaiting => {}
             Some(Lock::Height(height)) => _ = self.alarms[0].insert((height, slot)),
             Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
+            None if is_held => {}
             None if parents.is_unjudged
                 || parts.calls.is_ending(&fired, parts.reconciler, cx)
                 || self.contests.awaits_log(row.serial, &arming, cx) =>
@@ -300,7 +300,26 @@ impl Waking {
         Ok(())
     }
 
-    /// Sees to the end of a row that lacks a parent, if its funding is spent. Returns whether that is.
+    /// Notes whether a row's funding is spent, and reports it if it is held.
+    fn review_funding(
+        &mut self,
+        (slot, row): (RowSlot, &Row),
+        (is_held, lacks_parent): (bool, bool),
+        parts: &mut Parts<'_>,
+        cx: &Context<'_>,
+    ) {
+        let is_closed = (is_held || lacks_parent) && self.follow_funding((slot, row), parts, cx);
+        // Nothing is at risk once another spend of the funding has confirmed.
+        match is_held && !is_closed {
+            true => parts.table.held.insert(slot),
+            false => parts.table.held.remove(slot),
+        }
+        if !is_closed {
+            note((slot, row), BlockId::at(0, cx.chain), &mut parts.reconciler.records.store);
+        }
+    }
+
+    /// Sees to the end of a row that lacks a parent or is held, if its funding is spent. Returns whether that is.
     fn follow_funding(
         &mut self,
         (slot, row): (RowSlot, &Row),
@@ -336,6 +355,12 @@ impl Waking {
     fn buried_at(&self, block: BlockId) -> u32 {
         block.height.saturating_add(self.keep_blocks)
     }
+}
+
+/// A claim that lists its confirmed commitment among its parents can forfeit nothing.
+fn is_held((slot, row): (RowSlot, &Row), arming: &Arming, table: &Table, cx: &Context<'_>) -> bool {
+    table.holds_back(slot, row)
+        && arming.closes().all(|close| cx.chain.confirmed_height(&close.txid()).is_none())
 }
 
 /// Gives an armed row its [`Finding`].

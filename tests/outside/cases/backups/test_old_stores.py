@@ -16,7 +16,7 @@ from verdicts import reporting_case
 
 @reporting_case
 def a_restore_publishes_no_revoked_state(is_trigger: bool) -> str | None:
-    """The trigger is one more state between the backup and the loss. The files beside the key survive."""
+    """The trigger is one more state between the backup and the loss. The files beside the key survive. The control releases its latest state."""
     with builder_and_relay() as (builder, node):
         file = node.dir / "backup.jsonl"
         succeeds(arm_channel(node, 1))
@@ -30,6 +30,8 @@ def a_restore_publishes_no_revoked_state(is_trigger: bool) -> str | None:
         need(node.health()[0] == 503, "the node does not know of its loss")
         printed = packages(node, "restore", file)
         health = node.health()[0]
+        if not is_trigger:
+            node.markcomplete(True)
         if (confirmed := state_that_confirms(builder)) == 1:
             return f"state 1 confirmed, although state 2 was acknowledged. The restore said '{printed}', and /health was {health}"
         need(is_trigger or confirmed == 2, "the latest state did not fire")
@@ -314,11 +316,17 @@ def group_that_returns_to_its_stand_in_publishes_no_revoked_state(has_lock_ended
         succeed(gateway, "packages", "backup", backup)
         [member.kill() for member in members]
         succeed(configure(stand_in, builder).reaches(1), "packages", "restore", backup)
+        if "markcomplete" not in said(Client(stand_in, WALLET).armpackage, hexes(latest), point(coin(1)), slot="channel-1", sequence=42):
+            return "the stand-in took state 42, although the group could start by itself and fire 41"
+        stand_in.markcomplete()
         need(arm_state(Client(stand_in, WALLET), 1, 42, latest) == "success", "state 42 was not armed")
         builder.mine(12 if has_lock_ended else 2)
         succeed(stand_in, "packages", "backup", builder.dir / "stand-in")
+        stand_in.stop()
+        [succeed(member, "node", "--doubt") for member in members]
         [member.again() for member in members]
-        succeed(gateway, "status", "--wait", "40")
+        wait(lambda: is_healthy(gateway), "the group", 40)
+        time.sleep(2)
         succeed(gateway, "packages", "restore", builder.dir / "stand-in", "--merge")
         time.sleep(2)
         states = state_or_code(gateway, revoked[1]), state_or_code(gateway, latest[1])

@@ -31,8 +31,6 @@ def restore_brings_no_lower_state_beside_a_higher_one(has_fired: bool) -> str | 
         wait(lambda: state_or_code(relay, revoked[1]) != "armed", "state 41 to fire")
         if has_fired:
             succeed(relay, "packages", "backup", backup)
-        wallet.abandonpackage(revoked[1].txid)
-        need(arm_state(wallet, 1, 42, latest) == "success", "state 42 was not armed")
         relay.replace_disk(), builder.stop(), builder.start().reaches(4), relay.again().reaches(4)
         need(arm_state(wallet, 1, 42, latest) == "success", "state 42 was not armed before the restore")
         need(not builder.holds(revoked[0]), "the builder has state 41 before the restore")

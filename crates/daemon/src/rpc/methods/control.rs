@@ -21,10 +21,10 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "`{status, version, warnings, certificate_expiry, node: {id, version, catching_up, tip, tip_age_s, builders, \
                  builders_heard, records, watched, nearest_deadline_height, risks: {at_risk, missed, \
-                 armed_under_price, worst: {txid, label, deadline_height}}, disk: {used_bytes, free_bytes, \
+                 armed_under_price, held, worst: {txid, label, deadline_height}}, disk: {used_bytes, free_bytes, \
                  growth_bytes_per_day, days_left}}, members: [{id, address, state, behind, node?}]}`. What is unknown \
                  or absent is null. `status` is as at `/health`, but `degraded` also while a \
-                 member is down, a renewal has been refused or a deadline is missed. `records` counts each state. A member's \
+                 member is down, a renewal has been refused, a close is held or a deadline is missed. `records` counts each state. A member's \
                  `state` is `leader`, `follower`, `catching-up` or `down`, and `behind` counts the committed \
                  changes that it lacks. A gateway gives each member's `node`, and the leader's as its own.",
         plan: |args| {

@@ -16,7 +16,7 @@ use serde_with::skip_serializing_none;
 
 use super::arming::read_armed;
 use super::watching::watched_count;
-use crate::rpc::args::{Args, FromArg};
+use crate::rpc::args::{self, Args, FromArg};
 use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
 use crate::rpc::member::require_all_commits;
@@ -81,7 +81,8 @@ pub(super) const METHODS: &[Method] = &[
         params: &[Param::required(
             "package",
             Kind::Object,
-            "an entry of `listpackages`, or only its `record`. After all of a snapshot's entries, \
+            "an entry of `listpackages`, or only its `record`. Before another store's entries, \
+             `{foreign: true}` has slots take no new state until `markcomplete`. After all of a snapshot's, \
              `{restored: store}` tells the node that it has had them.",
         )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
@@ -223,16 +224,15 @@ fn exportancestor(args: &Args) -> Result<Plan, RpcError> {
 }
 
 fn importpackage(args: &Args) -> Result<Plan, RpcError> {
-    #[derive(Serialize)]
-    struct Imported {
-        outcome: &'static str,
-    }
     let Exported(bytes) = match args.required("package") {
         Err(_) if let Ok(restored) = args.required::<Restored>("package") => {
             return Ok(Plan::task(async |backend| {
                 restored.note(&backend).await?;
                 Answer::of(Imported { outcome: "known" })
             }));
+        }
+        Err(_) if let Ok(Foreign { foreign: true }) = args.required("package") => {
+            return Ok(import(Call::Watch(WatchChange::fence())));
         }
         exported => exported?,
     };
@@ -243,7 +243,28 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
         }
         None => Call::Import(Box::new(Import::decode(&bytes).map_err(not_a_record)?)),
     };
-    Ok(Plan::submit(call, |reply| match reply {
+    Ok(import(call))
+}
+
+#[derive(Serialize)]
+struct Imported {
+    outcome: &'static str,
+}
+
+/// The word of a restore that it is about to import another store's records.
+#[derive(Deserialize)]
+struct Foreign {
+    foreign: bool,
+}
+
+impl FromArg for Foreign {
+    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
+        args::parse(json, "an object with `foreign`")
+    }
+}
+
+fn import(call: Call) -> Plan {
+    Plan::submit(call, |reply| match reply {
         Reply::Saved(SavedReply::Imported(outcome)) => {
             Answer::of(Imported { outcome: outcome.as_str() })
         }
@@ -251,7 +272,7 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
             watched_count(reply).and_then(|_| Answer::of(Imported { outcome: "saved" }))
         }
         other => Err(unexpected(&other)),
-    }))
+    })
 }
 
 #[derive(Default, PartialEq, Deserialize)]

@@ -30,16 +30,16 @@ pub(super) const DEADLINE_HEIGHT: Param = Param::optional(
 pub(super) const METHODS: &[Method] = &[Method {
     name: "listatrisk",
     about: "Lists the records that would not make the next block or have missed their deadlines, \
-            nearest deadline first. Then it lists the armed ones that cannot pay the going price. \
+            nearest deadline first. Then it lists the armed ones that are held back or cannot pay the going price. \
             A `sendrawtransaction` counts only with a label or a deadline.",
     params: &[
         Param::optional("after", Kind::Text, "none", "the `next` of the page before"),
         Param::optional("limit", Kind::Number, "100", "1 to 1,000; a page may have fewer"),
     ],
-    result: "`{height, going_price, at_risk, missed, armed_under_price, records: [{txids, state, \
+    result: "`{height, going_price, at_risk, missed, armed_under_price, held, records: [{txids, state, \
              reason, account?, label?, funding?, deadline_height?, blocks?, feerate, shortfall_sat?, refusal?, \
              ladder?: {rung, rungs, top_feerate}}], next?, may_be_stale}`. `reason` is \
-             `under-price`, `rival`, `refused`, `missing-ancestor`, or `late` if nothing keeps it out \
+             `under-price`, `rival`, `refused`, `missing-ancestor`, `held`, or `late` if nothing keeps it out \
              any more. Feerates are in sat/vB.",
     plan: listatrisk,
 }];
@@ -96,6 +96,7 @@ pub(in crate::rpc) async fn read(backend: &Backend, query: RiskQuery) -> Result<
         at_risk: stats.at_risk,
         missed: stats.missed,
         armed_under_price: stats.armed_under_price,
+        held: stats.held,
         records: records.into_iter().map(Listed::of).collect(),
         next: next.map(|cursor| format!("{cursor:x}")),
         may_be_stale,
@@ -104,13 +105,14 @@ pub(in crate::rpc) async fn read(backend: &Backend, query: RiskQuery) -> Result<
 
 /// As `getstatus` has them.
 pub(in crate::rpc) fn summary(stats: RiskStats) -> Risks {
-    let RiskStats { at_risk, missed, armed_under_price, nearest_deadline_height, worst } = stats;
+    let RiskStats { at_risk, missed, armed_under_price, held, nearest_deadline_height, worst } =
+        stats;
     let worst = worst.map(|(txid, label)| Worst {
         txid,
         label: label.map(|label| label.to_string()),
         deadline_height: nearest_deadline_height,
     });
-    Risks { at_risk, missed, armed_under_price, worst }
+    Risks { at_risk, missed, armed_under_price, held, worst }
 }
 
 #[skip_serializing_none]
@@ -121,6 +123,7 @@ pub(in crate::rpc) struct Page {
     at_risk: usize,
     missed: usize,
     armed_under_price: u64,
+    held: u64,
     records: Vec<Listed>,
     next: Option<String>,
     may_be_stale: bool,

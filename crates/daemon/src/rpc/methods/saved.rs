@@ -12,7 +12,7 @@ use crate::rpc::health::Freshness;
 use crate::rpc::json::Id;
 use crate::rpc::json::refusal::Refusal;
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::plan::{Answer, Outcome, Plan, not_written, unexpected};
+use crate::rpc::plan::{Answer, Outcome, Plan, if_ready, not_written, unexpected};
 use crate::rpc::reply::on_worker;
 
 const TXID: Param =
@@ -63,15 +63,28 @@ pub(super) const METHODS: &[Method] = &[
     Method {
         name: "markcomplete",
         about: "Clears the mark `incomplete`, once wallets have submitted again what the node \
-                lost. In a resumed group, gives up on what the silent members may have. Error -20 \
-                if that cannot be written.",
-        params: &[],
+                lost. In a resumed group, gives up on what the silent members may have. After a \
+                restore from another store, says that that one is stopped and cannot start by \
+                itself, so slots take new states again. Error -20 if that cannot be written.",
+        params: &[Param::optional(
+            "release",
+            Kind::Boolean,
+            "false",
+            "let every held close fire. One that its wallet has revoked forfeits the channel",
+        )],
         result: "null.",
-        plan: |_| Ok(Plan::task(markcomplete)),
+        plan: |args| {
+            let releases = args.optional("release")?.unwrap_or(false);
+            Ok(Plan::task(move |backend| markcomplete(backend, releases)))
+        },
     },
 ];
 
-async fn markcomplete(backend: Backend) -> Outcome {
+async fn markcomplete(backend: Backend, releases: bool) -> Outcome {
+    match if_ready(backend.node.call(Call::Vouch { releases }).await?)? {
+        Reply::Saved(SavedReply::Watching(Ok(_))) => {}
+        other => return Err(unexpected(&other)),
+    }
     on_worker(backend.store.completion()).await.map_err(not_written)?;
     match backend.node.call(Call::MarkComplete).await? {
         Reply::Done => Answer::of(()),

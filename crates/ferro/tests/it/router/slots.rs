@@ -1,5 +1,7 @@
 //! Slots: of the armed states of one channel, only the latest may ever appear.
 
+use std::process::Command;
+
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_chain::{GENESIS_TXID, Tx};
 use serde_json::{Value, json};
@@ -99,6 +101,7 @@ fn a_lower_sequence_is_refused_after_a_restart_an_abandonment_and_a_restore() {
     node.start();
     transfer("restore", &network);
     assert_refused(node, arming(2), "has had sequence 3");
+    node.call("markcomplete", json!([]));
     node.call("armpackage", arming(4));
     network.mine(LOCK_HEIGHT);
     assert_refused(node, arming(5), "do not revoke that state");
@@ -124,6 +127,66 @@ fn the_next_state_is_refused_while_a_bump_offers_the_old_one_and_once_that_has_c
     until("it to confirm", || group.by_rank()[0].status(&dearer)["state"] == "confirmed");
     let verdict = group.insist("armpackage", arming(2)).unwrap();
     assert_eq!(verdict["package_msg"], "bad-txns-inputs-missingorspent");
+}
+
+/// The exit status and the output of a command for this node or gateway.
+fn command(node: &Node, words: &[&str]) -> (bool, String) {
+    let mut run = Command::new(FERRO);
+    let output = run
+        .args(words)
+        .args(["--url", &node.entry.rpc, "--auth", &node.entry.auth])
+        .output()
+        .unwrap();
+    let said = [output.stdout, output.stderr].concat();
+    (output.status.success(), String::from_utf8(said).unwrap())
+}
+
+#[test]
+fn a_group_that_returns_to_its_stand_in_by_the_manual_fires_only_the_latest_state() {
+    let group = Group::start();
+    let (stand_in, folder) = (group.builder(), tempfile::tempdir().unwrap());
+    let copy = |node, verb, name| {
+        let file = folder.path().join(name);
+        let words = ["packages", verb, file.to_str().unwrap(), "--merge"];
+        let (is_done, said) = command(node, &words[..3 + usize::from(verb == "restore")]);
+        assert!(is_done, "{said}");
+        said
+    };
+    group.insist("armpackage", arming(1)).unwrap();
+    copy(&group.gateway, "backup", "group");
+    group.members().iter().for_each(|member| member.kill());
+
+    assert!(copy(stand_in, "restore", "group").contains("markcomplete"));
+    assert_refused(stand_in, arming(2), "cannot start by itself");
+    stand_in.call("markcomplete", json!([]));
+    let mut latest = arming(2);
+    let later = TxBuilder::new([Utxo::genesis(0)]).fee_sat(900).lock_time(LOCK_HEIGHT + 3).build();
+    latest["package"] = hexes([&later]);
+    stand_in.call("armpackage", latest);
+    stand_in.mine(LOCK_HEIGHT);
+    copy(stand_in, "backup", "stand-in");
+    stand_in.call("abandonarmed", json!([funding()]));
+
+    // One member's doubt holds the whole group.
+    let (program, args) = group.members()[0].entry.command.split_first().unwrap();
+    assert!(Command::new(program).args(args).arg("--doubt").output().unwrap().status.success());
+    group.members().iter().for_each(|member| member.spawn());
+    let held = || {
+        let page = group.insist("listatrisk", json!([])).unwrap();
+        let records = page["records"].as_array().unwrap().iter();
+        Vec::from_iter(records.filter(|it| it["reason"] == "held").map(|it| it["txids"].clone()))
+    };
+    until("the old state to be held", || held() == [ids([&state(1)])]);
+    copy(&group.gateway, "restore", "stand-in");
+    stand_in.mine(3);
+    until("the latest state to be held", || held() == [ids([&later])]);
+    let (is_well, said) = command(&group.gateway, &["status"]);
+    assert!(!is_well && said.contains("release=true"), "{said}");
+    until("the metric", || group.members().iter().all(|it| it.metric("ferro_armed_held") == 1.0));
+    assert_eq!(stand_in.pool(), []);
+
+    group.by_rank()[2].call("markcomplete", json!({"release": true}));
+    until("the latest state", || stand_in.holds([&later]));
 }
 
 #[test]

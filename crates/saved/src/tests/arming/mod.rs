@@ -3,8 +3,10 @@
 mod deadlines;
 mod endings;
 mod forks;
+mod holds;
 mod losses;
 mod merges;
+mod model;
 mod orders;
 mod parents;
 mod repeats;

@@ -47,12 +47,6 @@ impl Rig {
         assert!(self.pool.contains(&commitment(1).txid()));
     }
 
-    /// Starts with an empty pool.
-    pub(super) fn start_again(&mut self) {
-        self.restart();
-        self.log.is_some().then(|| self.lead(true));
-    }
-
     #[track_caller]
     fn assert_closed(&mut self) {
         assert_eq!(self.fault_of(close(2, 500), 2), Some(BadClaim::Shown(1)));

@@ -1,7 +1,7 @@
 //! Of the states in one slot, only the latest fires, and only where that is sure.
 
 use super::*;
-use crate::{BadClaim, Claim, Incomplete, Log, Loss, Memo};
+use crate::{BadClaim, Claim, Log, Memo};
 
 pub(super) const LOCK_HEIGHT: u32 = 2;
 
@@ -60,6 +60,7 @@ fn backups_of_any_moments_in_any_order_leave_the_latest_state() {
             order.into_iter().for_each(|at| rig.restore(&backups[at]));
             assert_eq!(rig.rows(), (0, 1), "{order:?}");
             assert!(matches!(rig.claim(2), Reply::Misarmed(BadClaim::Lower(3))));
+            rig.vouch(true);
             rig.end_locks();
             rig.finish();
             assert_eq!(rig.shown_states(), [3], "{order:?}");
@@ -99,18 +100,6 @@ fn a_state_does_not_fire_while_its_successor_is_being_committed() {
     assert!(matches!(rig.reply(CallId(0)), Reply::Undecided));
     rig.finish();
     assert_eq!(rig.shown_states(), [2]);
-}
-
-#[test]
-fn a_node_that_may_have_lost_a_later_state_waits_for_its_operator() {
-    let mut rig = rig();
-    rig.claim(1);
-    rig.saved.reconciler.incomplete = Some(Incomplete { loss: Loss::Replaced, position: 0 });
-    rig.end_locks();
-    assert!(rig.shown_states().is_empty());
-    rig.saved.mark_complete();
-    rig.settle();
-    assert_eq!(rig.shown_states(), [1]);
 }
 
 #[test]
