@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-800 of 922 are fixed, and 10 are physical limits.
+803 of 922 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -72,15 +72,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
-- A busy node can take answers about a block out of order, and ban an honest builder for ten minutes. ([Details](link-thread-reorders-a-lane.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
-- A builder whose line loses packets at random takes only a few hundred payments a second. ([Details](lossy-line-starves-a-builder.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
 - With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
-- A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses. ([Details](saturated-builder-does-not-recover.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
 - With 900,000 armed channels, a timed close can be 20 s late after a restart or a reorganization. ([Details](timed-close-waits-for-a-walk-over-all-channels.md))
@@ -700,12 +697,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ldk-example-sticks-on-an-orphaned-start](ldk-example-sticks-on-an-orphaned-start.md) | 2 | broken promise | fixed |
 | [ldk-node-stops-at-a-large-block](ldk-node-stops-at-a-large-block.md) | 2 | broken promise | fixed |
 | [leaderless-group-waits-at-its-deadline](leaderless-group-waits-at-its-deadline.md) | 2 | broken promise | **open** |
-| [link-thread-reorders-a-lane](link-thread-reorders-a-lane.md) | 2 | broken promise | **open** |
+| [link-thread-reorders-a-lane](link-thread-reorders-a-lane.md) | 2 | broken promise | fixed |
 | [local-pin-stops-a-ladder](local-pin-stops-a-ladder.md) | 2 | broken promise | fixed |
 | [locked-package-misses-a-ruled-out-branch](locked-package-misses-a-ruled-out-branch.md) | 2 | broken promise | fixed |
 | [long-directory-arms-no-penalty](long-directory-arms-no-penalty.md) | 2 | broken promise | **open** |
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
-| [lossy-line-starves-a-builder](lossy-line-starves-a-builder.md) | 2 | broken promise | **open** |
+| [lossy-line-starves-a-builder](lossy-line-starves-a-builder.md) | 2 | broken promise | fixed |
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
@@ -743,7 +740,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [rival-of-a-side-member-stops-a-ladder](rival-of-a-side-member-stops-a-ladder.md) | 2 | broken promise | fixed |
 | [rush-of-blocks-refuses-wallets](rush-of-blocks-refuses-wallets.md) | 2 | broken promise | fixed |
 | [rush-under-attack-makes-payments-late](rush-under-attack-makes-payments-late.md) | 2 | broken promise | fixed |
-| [saturated-builder-does-not-recover](saturated-builder-does-not-recover.md) | 2 | broken promise | **open** |
+| [saturated-builder-does-not-recover](saturated-builder-does-not-recover.md) | 2 | broken promise | fixed |
 | [search-floods-a-large-network](search-floods-a-large-network.md) | 2 | broken promise | fixed |
 | [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | fixed |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |

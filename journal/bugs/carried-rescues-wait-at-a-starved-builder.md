@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a rehearsal on many machines
 - **Cases:** none
-- **Tests:** `a_builder_that_is_behind_trusts_a_carriers_rescue_once_a_second`
+- **Tests:** `a_builder_trusts_a_carriers_rescue_once_a_second`
 
 ## How it showed
 

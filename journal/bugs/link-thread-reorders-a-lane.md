@@ -1,15 +1,11 @@
 # link-thread-reorders-a-lane
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on nodes under load
 - **Cases:** `a_busy_node_answers_block_requests_in_order`
-- **Tests:** none
-
-## Known issue
-
-A busy node can take answers about a block out of order, and ban an honest builder for ten minutes.
+- **Tests:** `each_lane_keeps_its_order_and_the_end_comes_last_whatever_classes_a_link_goes_through`, `a_backlog_of_gossip_takes_no_message_about_the_chain_out_of_its_turn`, `a_busy_node_answers_block_requests_in_order`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A busy node, whose links have their own thread, takes a proven link's messages a
 
 ## Cause
 
-`Task::Any` pops every lane (transport/src/schedule.rs, link.rs `pop`), also on a link that is read ahead, whose `Task::Blocks` pops the same lanes. `Mailbox::push` queues the two apart, and the scheduler empties them at different rates. Proven: with one task for each lane the case passes, and there were no bans in any run with it, nor in any without the thread. f7429a71 has the same lines (read; the case cannot speak its wire). A link that changes class while messages wait may still be reordered (read).
+Two of a link's tasks took messages from the same lanes, the mailbox had a queue for each task, and the scheduler emptied those at different rates. A link that changed its class while messages waited had the same fault.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+The mailbox keeps all that waits of one lane in one queue: a message that goes to another takes its lane along. So order no longer depends on tasks or classes. Each lane also has only one task, so a block's messages keep their priority.
+
+## Cost
+
+None was measured. Nodes of d8508d99 still ban honest builders when they are busy.

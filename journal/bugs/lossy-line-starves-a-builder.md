@@ -1,15 +1,11 @@
 # lossy-line-starves-a-builder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on nodes under load
 - **Cases:** `builder_on_a_lossy_line_keeps_up`
-- **Tests:** none
-
-## Known issue
-
-A builder whose line loses packets at random takes only a few hundred payments a second.
+- **Tests:** `losses_that_go_on_with_half_the_traffic_are_random_unless_there_is_a_queue_or_the_way_out_is_full`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A builder's line loses packets at random, and has room to spare. The builder log
 
 ## Cause
 
-Resent and reordered segments count as proof of a full network (transport/src/losses.rs, relay/src/congestion.rs). The window then shrinks to 16 KiB (congestion.rs), and nothing asks whether that lessened the losses. Give up narrowing when the share of lost segments does not fall with the rate, or keep the window above the demand times the round trip. Proven: the metric shows 16,384, and on the same line the builder keeps up among nine builders, where the rule is off. **f7429a71 keeps up.**
+Resent and reordered segments counted as proof of a full network. The window then shrank to 16 KiB, and nothing asked whether that had lessened the losses.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A full line loses nothing once it carries a third less. So if six quarters of a second have losses with that much room each way, and no queue shows, [the builder takes them for random](../short-builders.md#random-loss), and goes back to its usual work.
+
+## Cost
+
+It tries again each minute while the losses last. For those few seconds it is narrow, and it dismisses its feed's followers. A line that fills within that minute is noticed only by late heartbeats.

@@ -1,15 +1,11 @@
 # saturated-builder-does-not-recover
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** [the run of 12,000 nodes](../run-of-12000.md#slow-builders)
 - **Cases:** none
-- **Tests:** `a_rescue_is_read_behind_any_backlog_of_payments`
-
-## Known issue
-
-A builder whose main loop stays full gets rescues and blocks minutes late, and three such builders make every package late. Among 12,000 nodes, give each builder four or more cores that nothing else uses.
+- **Tests:** `a_rescue_is_read_behind_any_backlog_of_payments`, `a_courier_without_credit_has_its_first_rescues_read_with_the_others_but_not_a_flood`, `a_builder_says_that_it_is_short_however_many_others_are_and_until_it_has_time_to_spare`, `fourteen_short_builders_of_forty_get_their_rescues_past_ten_hostile_ones_and_through_a_burst`
 
 ## How it showed
 
@@ -17,9 +13,17 @@ Eleven builders had 14 to 46% of their cores stolen in the storm, and each was l
 
 ## Cause
 
-Their links held 90 to 130 MB unread, against 3 at a healthy builder. A link is [read ahead](../read-ahead.md) for only 2 MiB, and all links for 48. Past that, a rescue or a block waits in its socket behind payments and gossip, whose classes get little of a full loop.
-The test shows that on one link. That it is why these builders stayed behind is read from the code. Couriers hang up after 15 s without an answer, and their new handshakes rank with strangers.
+Their links held 90 to 130 MB unread, against 3 at a healthy builder. `lab/tools/saturated-builder` shows the same on one machine, with four causes:
 
-## Left to try
+1. Fellows' payments filled the room for [reading ahead](../read-ahead.md), so rescues and blocks waited in their sockets.
+2. Couriers without credit were hardly read, and hung up. Their stale payments and new dials then kept the builder full.
+3. Nobody spared it. Its heartbeats were on time, and its backlog was outside the intake.
+4. [It banned honest fellows.](link-thread-reorders-a-lane.md)
 
-When reading ahead is full, drop the queued gossip and carried payments unjudged, so that rescues and blocks are still read. Their senders retry.
+## Fix
+
+[A builder that is short says so](../short-builders.md), and its fellows then give it every rescue in batches. It pulls or drops all else. The run of 12,000 real nodes has not been repeated.
+
+## Cost
+
+A short builder signs no receipts for payments, and takes seconds to get them. It gets four copies of each rescue. Builders of d8508d99 give it none, so while they are many, a carried rescue depends on gossip or on its retry after 6 s.

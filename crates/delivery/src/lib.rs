@@ -30,7 +30,7 @@ mod sender;
 mod tests;
 mod vouching;
 
-pub use contents::Contents;
+pub use contents::{Contents, is_kept_for_fellows};
 pub use context::Context;
 pub use courier::{Courier, CourierStats};
 pub use delivery::{Delivery, DeliveryStats};

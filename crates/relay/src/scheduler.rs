@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use ferro_wire::Moment;
+
 use crate::Shares;
 
 /// How far a class may get ahead of a later one that waits, for each unit of its weight.
@@ -15,6 +17,8 @@ const SOURCES_LEAD: Duration = Duration::from_millis(1);
 /// The weight of the class by which a node is catching up. Being behind makes work for all the others, and would last
 /// for as long as they stay busy. Only rescues weigh more.
 const CATCHING_UP: u64 = 80;
+/// The most that one input adds to a backlog's age, so that a pause of the machine does not pass for one.
+const LONGEST_INPUT: Duration = Duration::from_millis(100);
 
 /// Time on a link for rescues uses up this many times as much credit. Nearly all that an honest one brings earns
 /// more, and a flood must not buy the first class with a few cheap bumps.
@@ -53,6 +57,15 @@ pub enum Source {
 /// One input's worth of work.
 pub type Turn = (Work, Source);
 
+/// For how long work has been waiting without a break, if it is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Backlogs {
+    /// That of [`Work::Payments`].
+    pub payments: Option<Duration>,
+    /// Any but the strangers', who could keep it so.
+    pub any: Option<Duration>,
+}
+
 /// Shares out one thread's time.
 #[derive(Debug, Default)]
 pub struct Scheduler {
@@ -60,6 +73,9 @@ pub struct Scheduler {
     sources: [Shares<{ Source::ALL.len() }>; Work::ALL.len()],
     /// The class by which the node is catching up, if it is.
     pub favoured: Option<Work>,
+    /// The classes that waited at the last choice.
+    waiting: [bool; Work::ALL.len()],
+    backlogs: (Backlogs, Moment),
 }
 
 impl Work {
@@ -95,10 +111,25 @@ impl Scheduler {
     /// Whose turn it is, if anything waits.
     pub fn next(&mut self, is_waiting: impl Fn(Turn) -> bool) -> Option<Turn> {
         let waiting = Work::ALL.map(|work| Source::ALL.map(|source| is_waiting((work, source))));
-        let work = self.classes.first_within(nanos(LEAD), |work| waiting[work].contains(&true))?;
+        self.waiting = waiting.map(|sources| sources.contains(&true));
+        let work = self.classes.first_within(nanos(LEAD), |work| self.waiting[work])?;
         let source =
             self.sources[work].first_within(nanos(SOURCES_LEAD), |source| waiting[work][source])?;
         Some((Work::ALL[work], Source::ALL[source]))
+    }
+
+    /// Call it after each [choice](Self::next), and after one that finds nothing before the thread rests. Work may also wait
+    /// `elsewhere`, on its way to this thread.
+    pub fn backlogs(&mut self, elsewhere: [bool; Work::ALL.len()], now: Moment) -> Backlogs {
+        let waiting = Work::ALL.map(|work| self.waiting[work as usize] || elsewhere[work as usize]);
+        let (old, then) = self.backlogs;
+        let age = |old: Option<Duration>, waits: bool| {
+            waits.then(|| old.map_or(Duration::ZERO, |age| age + LONGEST_INPUT.min(now - then)))
+        };
+        let payments = age(old.payments, waiting[Work::Payments as usize]);
+        let any = age(old.any, waiting[..Work::Strangers as usize].contains(&true));
+        self.backlogs = (Backlogs { payments, any }, now);
+        self.backlogs.0
     }
 
     /// Notes how long a turn took.
@@ -165,6 +196,22 @@ mod tests {
                 Work::Questions
             );
         }
+    }
+
+    #[test]
+    fn neither_a_rest_nor_a_pause_nor_strangers_make_a_backlog() {
+        let (mut scheduler, mut now) = (Scheduler::default(), Moment::START);
+        let mut ages_ms = |after_ms, waiting: Work| {
+            now += Duration::from_millis(after_ms);
+            scheduler.next(|turn| turn.0 == waiting);
+            let Backlogs { payments, any } = scheduler.backlogs([false; _], now);
+            [payments, any].map(|age| age.map(|age| age.as_millis()))
+        };
+        assert_eq!(ages_ms(60_000, Work::Payments), [Some(0); 2]);
+        assert_eq!(ages_ms(20, Work::Payments), [Some(20); 2]);
+        assert_eq!(ages_ms(60_000, Work::Payments), [Some(120); 2]);
+        assert_eq!(ages_ms(20, Work::Repair), [None, Some(140)]);
+        assert_eq!(ages_ms(20, Work::Strangers), [None; 2]);
     }
 
     #[test]

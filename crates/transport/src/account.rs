@@ -82,7 +82,7 @@ impl Account {
         }
         let is_brief = self.burst.0 < BRIEF_TURNS && self.burst.1 < BRIEF_BYTES;
         let class = match (self.class, self.purpose) {
-            (Class::Strangers, _) if is_brief && self.usage_us(now) < QUIET_US => Class::Quiet,
+            _ if is_brief && self.is_cheap_stranger(now) => Class::Quiet,
             (Class::Strangers, _) if is_brief => Class::Brief,
             (Class::Paying, Purpose::Courier) => Class::Couriers,
             (Class::Paying | Class::Preferred, _) if !self.is_gossip() => Class::Rescues,
@@ -91,9 +91,14 @@ impl Account {
         Position { class, rank: rank_of(self.log_usage) }
     }
 
-    /// Where it should wait to be read ahead.
-    pub(crate) fn position_ahead(&self) -> Position {
-        Position { class: Class::ReadAhead, rank: rank_of(self.log_ahead_usage) }
+    /// Whether it is a courier without credit, and has lately cost next to nothing.
+    pub(crate) fn is_cheap_stranger(&self, now: Moment) -> bool {
+        self.class == Class::Strangers && self.usage_us(now) < QUIET_US
+    }
+
+    /// Where it should wait in a class that reads ahead.
+    pub(crate) fn position_ahead(&self, class: Class) -> Position {
+        Position { class, rank: rank_of(self.log_ahead_usage) }
     }
 
     /// Notes that some of the time that it is [charged](Self::charge) went on reading it ahead.

@@ -13,7 +13,7 @@ use ferro_wire::{LinkId, Moment};
 use tokio::runtime::Runtime;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::losses::Losses;
+use crate::gauges::{Gauges, Reading};
 use crate::schedule::{Class, ClassSet};
 use crate::stopwatch::Stopwatch;
 use crate::thread::{Command, Exchange};
@@ -36,9 +36,11 @@ pub struct Links {
     stopwatch: Stopwatch,
     /// The classes whose turns are not being put off.
     served: ClassSet,
+    /// The classes that waited for the other thread, at the last look.
+    unserved: ClassSet,
     /// Who caused the last event.
     last_served: Option<(LinkId, Class)>,
-    losses: Losses,
+    gauges: Gauges,
 }
 
 impl Links {
@@ -47,7 +49,7 @@ impl Links {
         Self {
             runtime,
             started: transport.instant(Moment::START),
-            losses: transport.losses.clone(),
+            gauges: transport.gauges.clone(),
             here: Some(Box::new(transport)),
             away: None,
             exchange: Arc::default(),
@@ -56,6 +58,7 @@ impl Links {
             alarm: Box::pin(sleep(Duration::ZERO)),
             stopwatch: Stopwatch::default(),
             served: ClassSet::ALL,
+            unserved: ClassSet::default(),
             last_served: None,
         }
     }
@@ -93,9 +96,9 @@ impl Links {
         std::mem::take(&mut self.exchange.lock().cpu)
     }
 
-    /// The links between builders that have lost packets since the last call.
-    pub fn take_lossy(&self) -> impl Iterator<Item = LinkId> + use<> {
-        self.losses.take().into_iter()
+    /// What a builder has seen of its network.
+    pub fn take_reading(&self) -> Reading {
+        self.gauges.take()
     }
 
     /// See [`Transport::link_traffic`].
@@ -162,15 +165,20 @@ impl Links {
 
     /// For each class of work, whether a link waits.
     pub fn waiting(&mut self) -> [bool; Work::ALL.len()] {
-        let mail = if self.has_mail {
-            self.exchange.lock().mailbox.waiting()
-        } else {
-            ClassSet::default()
+        let mail;
+        (mail, self.unserved) = match self.has_mail.then(|| self.exchange.lock()) {
+            Some(state) => (state.mailbox.waiting(), state.unserved),
+            None => Default::default(),
         };
         self.has_mail = self.away.is_some() || !mail.is_empty();
         let here = self.here.as_mut().filter(|_| !self.has_mail);
         let classes = here.map_or(mail, |transport| transport.waiting().among(self.served));
         Work::ALL.map(|work| !classes.only(work).is_empty())
+    }
+
+    /// The same for the links' own thread, which can be the slower of the two. Ask [`waiting`](Self::waiting) first.
+    pub fn waiting_for_thread(&self) -> [bool; Work::ALL.len()] {
+        Work::ALL.map(|work| !self.unserved.only(work).is_empty())
     }
 
     /// Serves the links of one class of work until one has an event, or for a short time.

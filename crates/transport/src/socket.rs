@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead as _, AsyncWrite as _, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::delay::Delayed;
-use crate::losses::Losses;
+use crate::gauges::Gauges;
 
 /// Bytes that crossed a socket, handshakes and encryption included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,7 +41,7 @@ pub(crate) struct Meter {
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
     /// Where its losses are noted, if it is between builders.
-    pub(crate) watch: OnceLock<(LinkId, Losses)>,
+    pub(crate) watch: OnceLock<(LinkId, Gauges)>,
 }
 
 impl Meter {
@@ -82,7 +82,7 @@ struct Metered {
     #[cfg(target_os = "linux")]
     resending: linux::Resending,
     #[cfg(target_os = "linux")]
-    gauge: crate::losses::LossGauge,
+    gauge: crate::gauges::LossGauge,
 }
 
 impl futures::AsyncRead for Metered {

@@ -13,7 +13,7 @@ use futures::task::AtomicWaker;
 use tokio::task::coop::unconstrained;
 
 use crate::mailbox::Mailbox;
-use crate::schedule::Class;
+use crate::schedule::{Class, ClassSet};
 use crate::{Event, Incoming, Transport};
 
 /// How long it reads before it looks for commands, and for sockets that have become ready.
@@ -32,6 +32,8 @@ pub(crate) struct State {
     /// These go before any reading, so they are bounded by what a full mailbox can cause.
     pub(crate) commands: Vec<Command>,
     pub(crate) is_recalled: bool,
+    /// The classes that the thread's last turn left waiting.
+    pub(crate) unserved: ClassSet,
     /// What the thread has used since this was last taken.
     pub(crate) cpu: Duration,
 }
@@ -89,6 +91,8 @@ impl Exchange {
                     break;
                 }
             }
+            let unserved = transport.waiting();
+            self.lock().unserved = unserved;
             has_news.then(|| taker.unpark());
             Poll::Pending
         }))

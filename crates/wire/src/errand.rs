@@ -97,9 +97,9 @@ impl Errand {
 pub struct ErrandBytes([u64; Errand::ALL.len()]);
 
 impl ErrandBytes {
-    /// Counts a message.
-    pub fn add(&mut self, message: &Message) {
-        self.0[Errand::of(message) as usize] += message.compact_len() as u64;
+    /// Counts a message of this length.
+    pub fn add(&mut self, errand: Errand, bytes: usize) {
+        self.0[errand as usize] += bytes as u64;
     }
 
     /// Those of one errand.

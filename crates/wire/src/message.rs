@@ -103,6 +103,12 @@ impl Message {
         }
     }
 
+    /// Whether an encoded message that is not express may be dropped unread. Sources retry what is carried, and pool sync
+    /// finds what was announced.
+    pub fn can_be_shed(bytes: &[u8]) -> bool {
+        matches!(*bytes, [family, kind, ..] if matches!((family & !COMPACT, kind), (6, _) | (1, 2)))
+    }
+
     /// Whether this is a wallet's package on its quickest way to a builder, or a signed answer to one.
     pub fn is_express(&self) -> bool {
         match self {

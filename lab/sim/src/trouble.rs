@@ -16,6 +16,12 @@ pub enum Trouble {
     SomeSlow,
     /// All have half for 10 s, and then one and a half times
     AllSlow,
+    /// Fourteen builders of 40 have 55% of the processor time that they need for 20 s
+    SomeShort,
+    /// The same, while ten of the others pass nothing on
+    ShortAndCensors,
+    /// All are that short for 10 s
+    AllShort,
     /// Six blocks are undone
     Reorg,
     /// The builders are cut 21 from 19, and relays reach both sides
@@ -38,6 +44,8 @@ impl Trouble {
         match self {
             Self::SomeSlow => [CALM_S, CALM_S + 15, CALM_S + 25],
             Self::AllSlow => [CALM_S, CALM_S + 10, CALM_S + 20],
+            Self::SomeShort | Self::ShortAndCensors => [CALM_S, CALM_S + 20, CALM_S + 35],
+            Self::AllShort => [CALM_S, CALM_S + 10, CALM_S + 30],
             Self::Reorg => [CALM_S, CALM_S + 10, CALM_S + 10],
             Self::Cut | Self::Censors => [0, 15, 15],
             Self::Herd | Self::StarvedHerd => [PERIOD_S, 2 * PERIOD_S, 2 * PERIOD_S],
@@ -49,9 +57,15 @@ impl Trouble {
     pub(crate) fn slowed(self, builders: usize) -> usize {
         match self {
             Self::SomeSlow => (builders * 6).div_ceil(40),
-            Self::AllSlow => builders,
+            Self::SomeShort | Self::ShortAndCensors => (builders * 14).div_ceil(40),
+            Self::AllSlow | Self::AllShort => builders,
             _ => 0,
         }
+    }
+
+    /// Whether those lack processor time, and not packets.
+    pub(crate) fn is_of_time(self) -> bool {
+        matches!(self, Self::SomeShort | Self::ShortAndCensors | Self::AllShort)
     }
 
     /// Whether nothing crosses between two parts of the network while it lasts.

@@ -282,6 +282,8 @@ fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
         page.add_by("ferro_builder_sent_bytes_total", "Bytes of its messages to peers.", "errand", sent.named());
         page.add("ferro_builder_narrow_bytes", "What gossip may have under way while its network is full, or else 0.",
             node.strain().narrow_bytes.unwrap_or(0) as f64);
+        page.add("ferro_builder_short", "1 while it lacks processor time or bandwidth, and so is passed only rescues.",
+            f64::from(node.strain().is_short));
         page.add("ferro_builder_shedding", "1 while it leaves the relays' gossip to the other builders.",
             f64::from(node.strain().is_shedding));
     }

@@ -12,7 +12,7 @@ use ferro_wire::{LinkId, Moment};
 use rand::seq::SliceRandom;
 
 use super::Sender;
-use crate::builders::{is_most, missing, positions};
+use crate::builders::{missing, positions};
 use crate::parcel::Attempt;
 use crate::refusals::{Prospect, Refused};
 use crate::{Context, Courier};
@@ -168,7 +168,7 @@ impl Sender {
             (missing(expected, if goes_round { silent } else { carried }), now - attempt.began_at);
         let silence = Silence {
             missing,
-            is_of_most: is_most(missing, expected),
+            is_of_most: self.builders.is_most_of_the_rest(missing, expected),
             strained,
             is_strain_wide: self.builders.is_strain_wide(now),
             steps: (age.as_micros() / STEP.as_micros()) as u32,

@@ -1,6 +1,6 @@
 //! The two ends of a courier's link do not always agree that it is there.
 
-use ferro_relay::intake::{Arrival, Cargo, Origin};
+use ferro_relay::intake::{Cargo, Origin};
 use ferro_wire::carry::{Body, Request};
 
 use super::*;
@@ -50,19 +50,15 @@ fn is_first_class(builder: &mut Builder, link: u64, at_ms: u64) -> bool {
 }
 
 #[test]
-fn a_builder_that_is_behind_trusts_a_carriers_rescue_once_a_second() {
+fn a_builder_trusts_a_carriers_rescue_once_a_second() {
     let mut builder = Builder::new();
     builder.open(LinkId(1), Moment::START);
-    assert!(!is_first_class(&mut builder, 1, 0));
-
-    let fellow = Peer { is_builder: true, ..caller(LinkId(2), Purpose::Gossip) };
-    builder.intake.handle_peer_up(&fellow, Moment::START);
-    for coin in 100..10_000 {
-        let (origin, txs) = (Origin::Carried(fellow.link, Cargo::Payment), payment(coin, 1_000));
-        let (target, txs) = (txs[0].txid(), txs.to_vec().into());
-        let arrival = Arrival { origin, token: coin.into(), txs, target, priority: 0 };
-        builder.intake.submit(arrival, &builder.pool);
-    }
-    assert!(builder.intake.is_behind());
     assert_eq!([0, 600, 1_200].map(|ms| is_first_class(&mut builder, 1, ms)), [true, false, true]);
+}
+
+#[test]
+fn a_builder_trusts_a_thousand_carriers_at_once_and_no_more() {
+    let mut builder = Builder::new();
+    (0..1_100).for_each(|link| _ = builder.open(LinkId(link), Moment::START));
+    assert_eq!((0..1_100).filter(|link| is_first_class(&mut builder, *link, 0)).count(), 1_000);
 }

@@ -18,8 +18,16 @@ fn copies(are_crowded: bool, hops: u64) -> usize {
     search.path.extend(0..hops);
     network.drive(|_, cx| {
         let (builders, neighbours) = (Vec::new(), &mut neighbours);
-        let ways =
-            Ways { builders, lagging: 0, spared: 0, swamped: 0, are_crowded, all: 1, neighbours };
+        let ways = Ways {
+            builders,
+            lagging: 0,
+            spared: 0,
+            short: 0,
+            swamped: 0,
+            are_crowded,
+            all: 1,
+            neighbours,
+        };
         carrier.pass_on(LinkId(0), (search, 0), ways, cx);
         let is_copy =
             |it: &LinkAction| matches!(it, LinkAction::Send { message: Message::Carry(_), .. });

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ferro_wire::{ErrandBytes, Message};
+use ferro_wire::{Errand, ErrandBytes, Message};
 
 use super::Node;
 
@@ -24,9 +24,14 @@ impl Node {
         self.beacon.is_some().then_some(&self.counts.bytes)
     }
 
+    /// Takes all that a builder has sent since its start. The driver counts that, since it encodes each message anyway.
+    pub fn set_sent_bytes(&mut self, sent: ErrandBytes) {
+        self.counts.bytes[1] = sent;
+    }
+
     pub(super) fn count_message(&mut self, message: &Message) {
         if self.beacon.is_some() {
-            self.counts.bytes[0].add(message);
+            self.counts.bytes[0].add(Errand::of(message), message.compact_len());
         }
         let kind = match message {
             Message::Peer(_) => "peer",

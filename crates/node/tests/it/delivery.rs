@@ -6,6 +6,7 @@ mod full_relays;
 mod herds;
 mod passing_on;
 mod shapes;
+mod short_builders;
 mod sizes;
 mod starting;
 mod telling;

@@ -151,7 +151,7 @@ fn fellows_hear_within_a_second_of_a_congestion_that_is_more_than_a_stall() {
     let mut says_so_after = |lateness: &[bool]| {
         for &are_late in lateness {
             let fellows = crate::Fellows { count: 39, are_late, ..Default::default() };
-            builder.beacon.review_network(fellows, &Default::default(), builder.now);
+            builder.beacon.review(fellows, &Default::default(), false, builder.now);
             builder.run_ms(400);
         }
         let beats = builder.beats_ms(600);

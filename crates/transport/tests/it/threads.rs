@@ -8,9 +8,9 @@ use ferro_relay::scheduler::Work;
 use ferro_relay::{CloseReason, LinkAction};
 use ferro_transport::{Config, Event, Identity, Links, Transport};
 use ferro_wire::carry::{Body, Request};
-use ferro_wire::heartbeat::HeartbeatMessage;
+use ferro_wire::heartbeat::{HeartbeatMessage, Nonce};
 use ferro_wire::peers::{Hello, PeerMessage};
-use ferro_wire::{Contact, LinkId, Message, Moment, Purpose, VERSION};
+use ferro_wire::{Contact, Errand, LinkId, Message, Moment, Purpose, VERSION};
 use tokio::runtime::{Builder, Runtime};
 
 const MESSAGES: u32 = 20_000;
@@ -88,24 +88,46 @@ fn what_a_builder_passes_on_patiently_takes_no_turn_from_the_rescues() {
     assert_eq!(received[1..], [(false, Work::Payments); 10]);
 }
 
-/// Whether a rescue is read that follows so many bytes of payments, for which the loop has no time.
-fn is_rescue_read_behind(backlog_bytes: usize) -> bool {
-    let ([outbound, inbound], runtime) = (LINKS, runtime());
-    let _entered = runtime.enter();
-    let mut links = dial_itself_as(true, &runtime);
-    let send =
-        |links: &mut Links, message| links.apply(LinkAction::Send { link: outbound, message });
+/// Returns once the inbound end has taken the greeting.
+fn greeted(is_builder: bool, purpose: Purpose, runtime: &Arc<Runtime>) -> Links {
+    let mut links = dial_itself_as(is_builder, runtime);
     loop {
         assert!(links.now() < Moment::START + PATIENCE, "it is not greeted");
         match next_event(&mut links) {
-            Some((Event::Incoming(incoming), _)) => links.accept(inbound, incoming),
-            Some((Event::Up { link, .. }, _)) if link == outbound => {
-                send(&mut links, hello(Purpose::Courier));
+            Some((Event::Incoming(incoming), _)) => links.accept(LINKS[1], incoming),
+            Some((Event::Up { link, .. }, _)) if link == LINKS[0] => {
+                send(&mut links, hello(purpose))
             }
-            Some((Event::Message { .. }, _)) => break,
+            Some((Event::Message { .. }, _)) => return links,
             _ => {}
         }
     }
+}
+
+fn send(links: &mut Links, message: Message) {
+    links.apply(LinkAction::Send { link: LINKS[0], message });
+}
+
+/// Returns the messages that come, up to the one that is the `last`.
+fn take_until(links: &mut Links, last: &Message) -> Vec<(Message, Work)> {
+    let mut taken = Vec::new();
+    while taken.last().is_none_or(|(message, _)| message != last) {
+        assert!(links.now() < Moment::START + PATIENCE, "it is stuck at {}", taken.len());
+        if let Some((Event::Message { message, .. }, work)) = next_event(links) {
+            taken.push((message, work));
+        }
+    }
+    taken
+}
+
+/// A rescue follows so many bytes of payments and a heartbeat's question, for which the loop has no time. Once it has been
+/// read, returns how many bytes of those payments are left.
+fn payments_left_behind_a_rescue(backlog_bytes: usize) -> usize {
+    let runtime = runtime();
+    let _entered = runtime.enter();
+    let mut links = greeted(true, Purpose::Courier, &runtime);
+    let question = |nonce| Message::from(HeartbeatMessage::Ask(Nonce([nonce; _]), 1));
+    send(&mut links, question(0));
     let finds_rescue = |links: &mut Links| {
         links.flush();
         links.look();
@@ -119,14 +141,71 @@ fn is_rescue_read_behind(backlog_bytes: usize) -> bool {
         assert!(!finds_rescue(&mut links));
     }
     send(&mut links, Request::urgent(1, body).into());
-    (0..100_000).any(|_| finds_rescue(&mut links))
+    while !finds_rescue(&mut links) {
+        assert!(links.now() < Moment::START + PATIENCE, "the rescue is not read");
+    }
+    send(&mut links, question(1));
+    let taken = take_until(&mut links, &question(1));
+    assert_eq!(taken[0].0, question(0));
+    (taken.len() - 2) * payment.encoded_len()
 }
 
 #[test]
-#[should_panic(expected = "known bug saturated-builder-does-not-recover")]
 fn a_rescue_is_read_behind_any_backlog_of_payments() {
-    assert!(is_rescue_read_behind(100_000));
-    assert!(is_rescue_read_behind(3 << 20), "known bug saturated-builder-does-not-recover");
+    assert!(payments_left_behind_a_rescue(500_000) > 490_000, "a burst was dropped");
+    assert!(payments_left_behind_a_rescue(3 << 20) < 2 << 20);
+}
+
+#[test]
+fn a_courier_without_credit_has_its_first_rescues_read_with_the_others_but_not_a_flood() {
+    let runtime = runtime();
+    let _entered = runtime.enter();
+    let mut links = greeted(false, Purpose::Courier, &runtime);
+    let rescue =
+        |asker| Message::from(Request { asker, ..Request::urgent(1, Body::Questions([].into())) });
+    // A newcomer has a class of its own for a second, and what a slow machine has charged it takes some to fade.
+    loop {
+        send(&mut links, rescue(0));
+        if take_until(&mut links, &rescue(0))[0].1 == Work::Rescues {
+            break;
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
+
+    (1..=100_000).for_each(|asker| send(&mut links, rescue(asker)));
+    let flood = take_until(&mut links, &rescue(100_000));
+    assert!(flood.iter().zip(1..).all(|((message, _), asker)| *message == rescue(asker)));
+    assert!(flood.iter().filter(|(_, work)| *work == Work::Rescues).count() < flood.len() / 2);
+}
+
+#[test]
+fn a_backlog_of_gossip_takes_no_message_about_the_chain_out_of_its_turn() {
+    let runtime = runtime();
+    let _entered = runtime.enter();
+    let mut links = greeted(true, Purpose::Gossip, &runtime);
+    links.set_thread(true);
+    let question = |nonce| Message::from(HeartbeatMessage::Ask(Nonce::default(), nonce));
+    (1..=1_000).for_each(|nonce| send(&mut links, question(nonce)));
+    send(&mut links, PeerMessage::Ping(0).into());
+    links.flush();
+    // The mailbox cannot hold them all.
+    while !(links.waiting()[Work::Tip as usize] && links.waiting_for_thread()[Work::Tip as usize]) {
+        assert!(links.now() < Moment::START + PATIENCE, "no backlog shows");
+    }
+    let mut taken = take_until(&mut links, &question(1_000));
+    taken.retain(|(message, _)| matches!(message, Message::Heartbeat(_)));
+    assert!(taken.into_iter().eq((1..=1_000).map(|nonce| (question(nonce), Work::Tip))));
+}
+
+#[test]
+fn a_builder_counts_what_it_sends_by_errand() {
+    let runtime = runtime();
+    let _entered = runtime.enter();
+    let mut links = greeted(true, Purpose::Courier, &runtime);
+    let question = Message::from(Request::patient(1, Body::Questions([].into())));
+    (0..3).for_each(|_| send(&mut links, question.clone()));
+    links.flush();
+    assert_eq!(links.take_reading().sent.of(Errand::Questions), 3 * question.encoded_len() as u64);
 }
 
 #[test]

@@ -47,8 +47,7 @@ fn one_that_sheds_has_no_followers_and_hears_no_relay_until_that_is_over() {
 #[test]
 fn a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has() {
     let mut mesh = builders_with_relays();
-    mesh.members[0].strain =
-        Strain { is_congested: true, is_shedding: true, narrow_bytes: Some(WINDOW_BYTES) };
+    mesh.members[0].strain = Strain { narrow_bytes: Some(WINDOW_BYTES), ..narrow() };
     mesh.run_ms(1_000);
     let payments = Vec::from_iter((0..1_000).map(|coin| payment(coin, 1_000 + u64::from(coin))));
     payments.iter().for_each(|tx| mesh.submit(1, &[tx]));
@@ -59,6 +58,31 @@ fn a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has() {
     }
     assert_eq!(most_asked, WINDOW_BYTES / 512);
     assert!(mesh.holds(0, &Vec::from_iter(&payments)));
+}
+
+#[test]
+fn a_short_one_fetches_what_makes_the_next_block_in_the_order_of_its_offers() {
+    let mut mesh = Mesh::with_builders(2, 2);
+    mesh.link(0, 1);
+    mesh.members[0].strain.is_short = true;
+    mesh.run_ms(1_000);
+    let lots = [1_000, 9_000].map(|fee_sat| {
+        Vec::from_iter((0..5_000).map(|coin| payment(fee_sat as u32 * 10 + coin, fee_sat)))
+    });
+    for lot in &lots {
+        lot.iter().for_each(|tx| mesh.submit(1, &[tx]));
+        mesh.run_ms(100);
+    }
+    let held = |mesh: &Mesh| {
+        lots.each_ref().map(|lot| lot.iter().filter(|tx| mesh.holds(0, &[tx])).count())
+    };
+    assert!(held(&mesh)[0] < 2_000, "nothing waits");
+    for _ in 0..200 {
+        mesh.run_ms(10);
+        let [cheap, dear] = held(&mesh);
+        assert!(dear == 0 || cheap > 4_000, "{cheap} {dear}");
+    }
+    assert_eq!(held(&mesh), [5_000; 2]);
 }
 
 const FELLOWS: usize = 27;
@@ -74,7 +98,12 @@ fn narrow_among_many() -> Mesh {
 }
 
 fn narrow() -> Strain {
-    Strain { is_congested: true, is_shedding: true, narrow_bytes: Some(4 * WINDOW_BYTES) }
+    Strain {
+        is_congested: true,
+        is_short: true,
+        is_shedding: true,
+        narrow_bytes: Some(4 * WINDOW_BYTES),
+    }
 }
 
 /// Gives these members a payment at each tick, as delivery would. Returns those, and the offers that member 0 has had meanwhile.

@@ -9,6 +9,7 @@ use ferro_relay::scheduler::{Scheduler, Source, Turn, Work};
 use ferro_wire::{Lane, LinkId, Message, Moment, Purpose};
 
 use super::{Host, Surroundings};
+use crate::engine::Process;
 use crate::engine::event::{Event, Scheduled};
 use crate::engine::links::USUAL;
 
@@ -27,6 +28,12 @@ enum Waiter {
 }
 
 impl Backlog {
+    /// The processor has nothing to do.
+    pub(super) fn rest(&mut self, now: Moment) {
+        self.scheduler.next(|_| false);
+        self.scheduler.backlogs([false; _], now);
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.calls.is_empty() && self.links.iter().all(VecDeque::is_empty)
     }
@@ -78,6 +85,9 @@ impl Host {
             Source::Own => timers[work as usize] <= began,
         };
         let Some(turn @ (work, source)) = scheduler.next(is_waiting) else { return };
+        if let Some(Process::Honest(node)) = &mut self.process {
+            node.set_backlogs(scheduler.backlogs([false; _], began));
+        }
         let waiter = match source {
             Source::Calls => calls.pop_front().map(Waiter::Caller),
             Source::Links => links[work as usize].pop_front(),

@@ -11,7 +11,7 @@ use ferro_wire::Moment;
 use ferro_workload::{Class, Part, Profile, Terrain, Workload};
 
 use crate::stage::{Role, Stage, holds, submission};
-use crate::trouble::{Trouble, has_courier};
+use crate::trouble::has_courier;
 
 /// The relays that share one ranking of popularity, as those of one machine do in `ferro net load`.
 const RELAYS_PER_MARKET: usize = 20;
@@ -164,7 +164,7 @@ impl Load {
             txid,
             since: if is_held_up { at.max(ends) } else { at },
             lacking: (0..builders).collect(),
-            is_recorded: [false, trouble != Trouble::SomeSlow],
+            is_recorded: [false, [0, builders].contains(&trouble.slowed(builders))],
         });
     }
 }
@@ -191,7 +191,8 @@ impl Timed {
             stage.record_time(labels[1], role, took_s);
         }
         // A builder that lacks the packets cannot take everything, and rescues go first.
-        let lacks_room = trouble.slowed(builders) > 0 || trouble.is_a_partition();
+        let lacks_room =
+            trouble.slowed(builders) > 0 && !trouble.is_of_time() || trouble.is_a_partition();
         let role = if self.kind == Kind::Payment && lacks_room { Role::Reported } else { role };
         if let Some(took_s) = took_s(builders)
             && !std::mem::replace(&mut self.is_recorded[0], true)

@@ -30,6 +30,8 @@ const MOST_HELD: usize = 8_000_000;
 /// How many times slower a starved builder is. A close then takes it 0.1 ms, as two real signatures and a verdict do
 /// on three slow cores of which nearly half is stolen.
 const STARVED: u32 = 7;
+/// What a short builder has of the processor time that it needs.
+const SHORT: f64 = 0.55;
 /// The blocks that a reorganization undoes.
 const UNDONE: u32 = 6;
 
@@ -103,7 +105,11 @@ impl Census {
         let (builders, nodes) = (stage.network.builders, stage.network.nodes);
         let world = &mut stage.network.world;
         match stage.plan.trouble {
-            Trouble::SomeSlow | Trouble::AllSlow => {
+            Trouble::SomeSlow | Trouble::AllSlow | Trouble::SomeShort | Trouble::AllShort => {
+                self.limit(stage, stage.plan.trouble.slowed(builders));
+            }
+            Trouble::ShortAndCensors => {
+                (0..builders / 4).for_each(|it| world.host_mut(it).besiege(Siege::Swallowing));
                 self.limit(stage, stage.plan.trouble.slowed(builders));
             }
             Trouble::Reorg => {
@@ -142,9 +148,15 @@ impl Census {
     fn limit(&self, stage: &mut Stage, slowed: usize) {
         let (builders, trouble) = (stage.network.builders, stage.plan.trouble);
         for builder in (0..builders).filter(|_| trouble.slowed(builders) > 0) {
-            let room = trouble.room()[usize::from(builder < builders - slowed)];
-            let per_s = room * self.periods.need_of(builder);
-            stage.network.world.host_mut(builder).limit_packets(per_s, QUEUE);
+            let (host, is_slowed) =
+                (stage.network.world.host_mut(builder), builder >= builders - slowed);
+            if trouble.is_of_time() {
+                let times = 1.0 / (SHORT * self.periods.time_of(builder));
+                host.slowness = if is_slowed { times.round() as u32 } else { 1 };
+            } else {
+                let room = trouble.room()[usize::from(!is_slowed)];
+                host.limit_packets(room * self.periods.need_of(builder), QUEUE);
+            }
         }
     }
 }

@@ -23,6 +23,8 @@ struct Counts {
     /// In and out.
     bytes: [ErrandBytes; 2],
     has_queue: bool,
+    main_loop: Duration,
+    is_short: bool,
 }
 
 impl Periods {
@@ -31,8 +33,13 @@ impl Periods {
         let counts = (0..builders).map(|it| world.host(it)).map(|host| Counts {
             line: host.packet_counts(),
             tally: host.tally,
-            bytes: host.node().and_then(|node| node.errand_bytes().copied()).unwrap_or_default(),
+            bytes: [
+                host.node().and_then(|node| Some(node.errand_bytes()?[0])).unwrap_or_default(),
+                host.sent,
+            ],
             has_queue: host.line_idle_at() > world.now() + QUEUEING,
+            main_loop: host.usage().main_loop,
+            is_short: host.node().is_some_and(|node| node.strain().is_short),
         });
         self.0.push(counts.collect());
         let (period, first_slow) =
@@ -47,12 +54,14 @@ impl Periods {
                 format!("{name} {:.0} ({into:.0}/{out:.0})", rate(&|all| all.tally.0[it as usize]))
             });
             stage.notes.push(format!(
-                "{:2} s, {name}: {:.0} packets a second, {:.0} dropped, {:.0} dials, {} with a queue. Packets (kB in/out): {}",
+                "{:2} s, {name}: {:.0} packets a second, {:.0} dropped, {:.0} dials, {} with a queue, {} short, {:.3} of a core. Packets (kB in/out): {}",
                 period as u64 * PERIOD_S,
                 rate(&|all| all.line.offered),
                 rate(&|all| all.line.dropped),
                 rate(&|all| all.line.dials),
                 self.0[period][group.clone()].iter().filter(|it| it.has_queue).count(),
+                self.0[period][group.clone()].iter().filter(|it| it.is_short).count(),
+                rate(&|all| all.main_loop.as_micros() as u64) / 1e6,
                 errands.join(", "),
             ));
         }
@@ -61,6 +70,12 @@ impl Periods {
     /// A builder's packets a second, in the last calm period.
     pub fn need_of(&self, builder: usize) -> f64 {
         self.rate((CALM_S / PERIOD_S) as usize, builder..builder + 1, &|all| all.line.offered)
+    }
+
+    /// The part of that period for which its main loop worked.
+    pub fn time_of(&self, builder: usize) -> f64 {
+        let micros = |all: &Counts| all.main_loop.as_micros() as u64;
+        self.rate((CALM_S / PERIOD_S) as usize, builder..builder + 1, &micros) / 1e6
     }
 
     pub fn judge(&self, stage: &mut Stage) {
@@ -82,6 +97,15 @@ impl Periods {
         ]);
         if queueing > 0 {
             stage.violations.push(format!("{queueing} builders end with a queue"));
+        }
+        if trouble.is_of_time() {
+            let short = |period: usize| self.0[period].iter().filter(|it| it.is_short).count();
+            stage
+                .figures
+                .insert("builders_short_when_the_trouble_ends", short(ends.min(last)) as f64);
+            if short(last) > 0 {
+                stage.violations.push(format!("{} builders end short of time", short(last)));
+            }
         }
         if trouble != Trouble::SomeSlow {
             return;

@@ -1,17 +1,31 @@
-//! The links between builders on which the kernel has seen packets lost. If most lose some, the network is full here.
+//! What a builder's transport has seen of its network: what it has sent, and where the kernel has seen packets lost.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use ferro_wire::LinkId;
+use ferro_wire::{ErrandBytes, LinkId};
 
-/// The links that have lost packets since they were last taken. Its clones share them, on any thread.
+/// What a builder's transport has seen.
+#[derive(Debug, Default)]
+pub struct Reading {
+    /// The links between builders that have lost packets since the last reading.
+    pub lossy: BTreeSet<LinkId>,
+    /// All that it has sent since the start.
+    pub sent: ErrandBytes,
+}
+
+/// Its clones share one reading, on any thread.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Losses(Arc<Mutex<BTreeSet<LinkId>>>);
+pub(crate) struct Gauges(Arc<Mutex<Reading>>);
 
-impl Losses {
-    pub(crate) fn take(&self) -> BTreeSet<LinkId> {
-        std::mem::take(&mut self.0.lock().expect("nothing panics under this lock"))
+impl Gauges {
+    pub(crate) fn lock(&self) -> MutexGuard<'_, Reading> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+
+    pub(crate) fn take(&self) -> Reading {
+        let mut reading = self.lock();
+        Reading { lossy: std::mem::take(&mut reading.lossy), sent: reading.sent }
     }
 }
 
@@ -28,7 +42,7 @@ mod linux {
     use nix::{getsockopt_impl, libc, sockopt_impl};
     use tokio::net::TcpStream;
 
-    use super::Losses;
+    use super::Gauges;
 
     /// The least time between readings, and the most that says anything of the present.
     const READINGS_APART: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
@@ -54,7 +68,7 @@ mod linux {
 
     impl LossGauge {
         /// A connection that has been cut sends everything again too. So a loss counts only if something has come.
-        pub(crate) fn read(&mut self, stream: &TcpStream, (link, losses): &(LinkId, Losses)) {
+        pub(crate) fn read(&mut self, stream: &TcpStream, (link, gauges): &(LinkId, Gauges)) {
             let now = Instant::now();
             if !*IS_KNOWN || self.0.is_some_and(|(at, ..)| now - at < READINGS_APART[0]) {
                 return;
@@ -66,7 +80,7 @@ mod linux {
                 && lost != old_lost
                 && received != old_received
             {
-                losses.0.lock().expect("nothing panics under this lock").insert(*link);
+                gauges.lock().lossy.insert(*link);
             }
         }
     }
