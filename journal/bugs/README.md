@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-803 of 922 are fixed, and 10 are physical limits.
+804 of 922 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -68,7 +68,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - While a group cannot commit, Core Lightning's close gets no child. ([Details](group-in-doubt-leaves-a-close-without-a-child.md))
 - A justice can be 15 s late in the block that buries millions of other armed states. ([Details](justice-waits-for-the-burial-of-other-channels.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
-- An early close that got -20 at a gateway can still be sent after the next state was armed. Never revoke a state that you have submitted. ([Details](late-close-publishes-a-state-that-its-slot-has-ended.md))
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
@@ -688,7 +687,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [large-parcel-stops-at-a-refusing-builder](large-parcel-stops-at-a-refusing-builder.md) | 2 | broken promise | fixed |
 | [large-transactions-hold-up-a-block](large-transactions-hold-up-a-block.md) | 2 | broken promise | fixed |
 | [last-resort-keeps-wallets-on-a-frozen-server](last-resort-keeps-wallets-on-a-frozen-server.md) | 2 | broken promise | **open** |
-| [late-close-publishes-a-state-that-its-slot-has-ended](late-close-publishes-a-state-that-its-slot-has-ended.md) | 2 | broken promise | **open** |
+| [late-close-publishes-a-state-that-its-slot-has-ended](late-close-publishes-a-state-that-its-slot-has-ended.md) | 2 | broken promise | fixed |
 | [late-old-blocks-count-at-an-unproven-clock](late-old-blocks-count-at-an-unproven-clock.md) | 2 | broken promise | fixed |
 | [late-payments-at-a-reorganization](late-payments-at-a-reorganization.md) | 2 | broken promise | **open** |
 | [later-arming-stays-parked](later-arming-stays-parked.md) | 2 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # late-close-publishes-a-state-that-its-slot-has-ended
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on slots
 - **Cases:** `a_late_close_does_not_publish_a_state_that_its_slot_has_ended`
-- **Tests:** none
-
-## Known issue
-
-An early close that got -20 at a gateway can still be sent after the next state was armed. Never revoke a state that you have submitted.
+- **Tests:** `a_late_close_is_void_wherever_the_next_state_is_known`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A gateway's links stall for a second, so its early close of state 1 gets -20. St
 
 ## Cause
 
-Only a leader notes armings (`saved/src/watch/changes.rs`), so the check at `saved/src/calls/member/leading.rs` passes at a follower that is asked to park the call. It sends that at once, and adoption does not look at the rows. Read; when the held requests were old enough to have timed out at the followers, nothing was sent. Note armings as they are applied, and check at adoption. f7429a71 has no slots.
+Only the leader that had judged an arming noted it. So the check passed at a follower that was asked to park the call, and at a new leader. The follower sent the state at once.
 
-## Left to try
+## Fix
 
-Every member that knows of the later arming refuses it. A rescue waits for no leader.
+A routed call is void if it double-spends a slot's state that its gateway did not know of. That is read from the rows, which every member has, and not from notes that each would take as it applies: those would not outlast a start.
+
+## Cost
+
+Such a call takes one more round trip. A member that lags behind the arming still sends the old state, since a rescue waits for no leader. So a wallet must never revoke a state that it has submitted.

@@ -4,7 +4,7 @@
 //! its serial. A router gives each call the highest that it knows. A call that a record with a higher index
 //! bears on is void, so one that was held up on its way undoes nothing that its client has done since.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::collections::{BTreeSet, VecDeque};
 
 use ferro_chain::{Tx, Txid};
@@ -180,6 +180,24 @@ impl Horizon<'_> {
         self.find_relations(record, reconciler, cx)
     }
 
+    /// Whether it double-spends a slot's state that its router did not know of. It may then be the state before that, which
+    /// its wallet has revoked since. Every member has the rows, so one that is asked to park it can tell too.
+    fn has_missed_a_state(&self, record: &Record) -> bool {
+        let Some(Routing { after, .. }) = self.position.routing else { return false };
+        self.bumped_rows().iter().any(|row| {
+            let txs = || row.txs.iter().chain(&row.children);
+            let coins = LazyCell::new(|| BTreeSet::from_iter(txs().flat_map(Tx::outpoints)));
+            let is_rival = |own: &Tx| {
+                txs().all(|tx| tx.txid() != own.txid())
+                    && own.outpoints().any(|it| coins.contains(&it))
+            };
+            row.memo.as_ref().is_some_and(|memo| memo.claim.is_some())
+                && after < row.index
+                && row.index <= self.highest
+                && record.submitted_txs().any(is_rival)
+        })
+    }
+
     /// What the call's record repeats and ends. It stops if the call is void.
     fn find_relations(
         &self,
@@ -187,6 +205,9 @@ impl Horizon<'_> {
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Relations, Stop> {
+        if self.has_missed_a_state(record) {
+            return Err(Reply::Void { committed: self.highest, has_ended: false }.into());
+        }
         let catalog = &reconciler.records.catalog;
         let is_later = |entry: &Entry| self.is_later(entry, record, &reconciler.records);
         let survey = Survey::of(record, &is_later, reconciler, cx)?;

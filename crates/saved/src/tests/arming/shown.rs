@@ -228,6 +228,33 @@ fn a_slot_stays_open_beside_a_public_fee_parent_and_after_a_disarming() {
 }
 
 #[test]
+fn a_late_close_is_void_wherever_the_next_state_is_known() {
+    for is_parked in [false, true] {
+        for mut rig in lone_and_leader() {
+            rig.arm_close(1, 500);
+            let after = rig.saved.highest_index();
+            rig.arm_close(2, 500);
+            // Only the leader that judged an arming remembers that.
+            rig.start_again();
+            rig.finish();
+            let is_parked = is_parked && rig.log.is_some();
+            is_parked.then(|| rig.lead(false));
+            let submit = |rig: &mut Rig, txs, after| {
+                let request =
+                    Request::Submit(Submission { txs, max_feerate: None, by_courier: true });
+                let call = rig.route(request, after, is_parked);
+                rig.reply(call)
+            };
+            let reply = submit(&mut rig, with_child(1, 5_000, 0), after);
+            let Reply::Void { committed, .. } = reply else { panic!("{reply:?}") };
+            assert!(!rig.pool.contains(&commitment(1).txid()));
+            submit(&mut rig, with_child(2, 5_000, 0), committed);
+            assert!(rig.pool.contains(&commitment(2).txid()));
+        }
+    }
+}
+
+#[test]
 fn a_channel_has_closes_in_only_one_slot() {
     for mut rig in lone_and_leader() {
         rig.arm_close(1, 500);
