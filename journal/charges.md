@@ -57,6 +57,8 @@ The first two were weighed by their arithmetic, and not built.
 | Waiting records in memory, and with the courier | Account, or all strangers | An equal share of 16 MiB, and of 192 MiB for ladders that can climb |
 | New records on their first way | The same | 128 MiB, and an equal share of 256 MiB |
 | Refused parents | The same | Each has its own memory |
+| Records that are told of a rival | Account | 64 for each coin |
+| Recent events | Shared, with an index for each account | 131,072, or 64 MiB. Only one that an account has not read yet can be lost to it, and it is told. |
 | Strangers' records | All strangers | [Their own quota](../docs/spec.md#quotas-and-damage) |
 
 ## The room for waiting records

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-804 of 922 are fixed, and 10 are physical limits.
+808 of 922 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -29,8 +29,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
 - A builder can have an honest relay shut out by its peers for ten minutes, with one invalid block. A peer that has the relay in `peers.addnode` takes it back. ([Details](oversized-transaction-shuts-out-a-relay.md))
 - A builder that signs many rival blocks with huge outlines can take 66 MB of a node's memory for each link that shows one. ([Details](rival-outlines-exhaust-memory.md))
-- One account's many bumps can keep another from being told of a rival. ([Details](account-hides-a-rival-from-another.md))
-- An account with the name and password of `wallet_auth` is taken in silence, and strands that wallet's records and slots. ([Details](account-takes-over-the-wallets-password.md))
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
 - The dashboard shows a parent's own feerate, although a later child pays for it. ([Details](dashboard-calls-a-bumped-payment-cheap.md))
 - The dashboard's search denies armed records, and newer packages once you have paged back. ([Details](dashboard-denies-a-saved-package.md))
@@ -41,7 +39,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A full relay shows a saved payment's coin as unspent once only its child has been replaced. ([Details](full-relay-hides-a-payment-whose-child-lost.md))
 - A quiet gateway stays `ok` after its members were given certificates that it does not trust, and then fails at the first burst of calls. After a renewal, run `ferro gateway --check`. ([Details](gateway-is-ok-on-its-old-connections.md))
 - A gateway with accounts and only the members' wallet password is healthy, although every account's call gets -28. ([Details](gateway-is-ok-while-no-account-can-call.md))
-- After a wipe, one account's watch makes `listspends` accept another's old cursor, and miss its spends. Watch everything again after a loss. ([Details](one-accounts-watch-validates-anothers-lost-cursor.md))
 - A relay that is paused while it starts, and waits for a silent builder, can answer from its old tip when it wakes. Restart a node that was suspended before it was ready. ([Details](pause-during-a-start-goes-unnoticed.md))
 - `ferro-status` counts penalties that the node has lost, and the plugin cannot arm them again. ([Details](plugin-status-counts-lost-penalties.md))
 - `ferro-status` hides the builders' refusal of a close's child once Core Lightning has sent both again. ([Details](plugin-status-hides-a-pinned-child.md))
@@ -109,7 +106,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - An accounts' file that becomes empty shuts every account out, with no warning. ([Details](emptied-accounts-file-shuts-out-everyone.md))
 - A relay can lack its upstream's own package for two minutes, if that upstream changes its feed just then. ([Details](follower-misses-its-upstreams-own-package.md))
 - The guide's `node.toml` does not start under the sample service. Add `datadir` and `key_file` from `deploy/node.toml`. ([Details](guides-settings-do-not-start-under-the-service.md))
-- Thousands of idle `/events` streams can make every account's events over ten seconds late. ([Details](idle-streams-delay-every-accounts-events.md))
 - A ladder that gets its label while it is at risk gets no event for that. ([Details](ladder-labelled-late-gets-no-warning.md))
 - If `examples/ldk` closes two channels with one fee coin, the second close replaces the first one's child. Keep a coin for each channel, or stay online until all have confirmed. ([Details](ldk-example-outbids-its-own-close.md))
 - While `invalidateblock` keeps nodes on different branches for long, a payment that confirms on one side may never reach the other. Leave the courier on, and rule a block out at every builder together. ([Details](long-ruled-out-branch-hides-its-payments.md))
@@ -440,8 +436,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [strangers-fill-a-gateways-lane-for-reads](strangers-fill-a-gateways-lane-for-reads.md) | 2 | security, broken promise | fixed |
 | [wallet-password-reads-unshown-rungs](wallet-password-reads-unshown-rungs.md) | 2 | security | fixed |
 | [abandonment-at-one-node-is-undone](abandonment-at-one-node-is-undone.md) | 2 | wrong answer, broken promise | fixed |
-| [account-hides-a-rival-from-another](account-hides-a-rival-from-another.md) | 2 | wrong answer | **open** |
-| [account-takes-over-the-wallets-password](account-takes-over-the-wallets-password.md) | 2 | wrong answer | **open** |
+| [account-hides-a-rival-from-another](account-hides-a-rival-from-another.md) | 2 | wrong answer | fixed |
+| [account-takes-over-the-wallets-password](account-takes-over-the-wallets-password.md) | 2 | wrong answer | fixed |
 | [arming-refuses-what-a-block-would-cure](arming-refuses-what-a-block-would-cure.md) | 2 | wrong answer | fixed |
 | [batch-is-not-in-order](batch-is-not-in-order.md) | 2 | wrong answer | fixed |
 | [bump-in-doubt-takes-half-effect](bump-in-doubt-takes-half-effect.md) | 2 | wrong answer | fixed |
@@ -529,7 +525,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [near-node-that-refused-answers-first](near-node-that-refused-answers-first.md) | 2 | wrong answer | fixed |
 | [node-on-an-island-hides-a-rival](node-on-an-island-hides-a-rival.md) | 2 | wrong answer | fixed |
 | [node-that-lacks-a-rival-overrules-a-refusal](node-that-lacks-a-rival-overrules-a-refusal.md) | 2 | wrong answer | fixed |
-| [one-accounts-watch-validates-anothers-lost-cursor](one-accounts-watch-validates-anothers-lost-cursor.md) | 2 | wrong answer | **open** |
+| [one-accounts-watch-validates-anothers-lost-cursor](one-accounts-watch-validates-anothers-lost-cursor.md) | 2 | wrong answer | fixed |
 | [outage-shortens-a-ladders-hold](outage-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [own-stamp-goes-back](own-stamp-goes-back.md) | 2 | wrong answer | fixed |
 | [paging-skips-across-nodes](paging-skips-across-nodes.md) | 2 | wrong answer | fixed |
@@ -945,7 +941,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [half-closed-call-gets-no-reply](half-closed-call-gets-no-reply.md) | 3 | broken promise | fixed |
 | [hung-source-holds-up-a-refill](hung-source-holds-up-a-refill.md) | 3 | broken promise | fixed |
 | [idle-node-shows-a-payments-source](idle-node-shows-a-payments-source.md) | 3 | broken promise | fixed |
-| [idle-streams-delay-every-accounts-events](idle-streams-delay-every-accounts-events.md) | 3 | broken promise | **open** |
+| [idle-streams-delay-every-accounts-events](idle-streams-delay-every-accounts-events.md) | 3 | broken promise | fixed |
 | [imitation-holds-a-rescue-in-gossip](imitation-holds-a-rescue-in-gossip.md) | 3 | broken promise | limit |
 | [import-keeps-a-known-ladders-old-rung](import-keeps-a-known-ladders-old-rung.md) | 3 | broken promise | fixed |
 | [junk-through-a-node-demotes-its-rescue](junk-through-a-node-demotes-its-rescue.md) | 3 | broken promise | fixed |

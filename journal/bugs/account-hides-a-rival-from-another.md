@@ -1,15 +1,11 @@
 # account-hides-a-rival-from-another
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `an_account_cannot_hide_a_rival_from_another`
-- **Tests:** none
-
-## Known issue
-
-One account's many bumps can keep another from being told of a rival.
+- **Tests:** `anothers_bumps_hide_no_rival`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ Alice has one claim, which waits. Mallory bumps her own spend of that coin 70 ti
 
 ## Cause
 
-`saved/src/wakeups.rs` takes the latest 64 of all accounts. Proven by the count. Take them for each account. f7429a71 has no accounts.
+`saved/src/wakeups.rs` told a rival to the latest 64 waiting records of all accounts.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+It is told to the latest 64 of each owner.
+
+## Cost
+
+A rival may cost 64 reads for each account that waits for its coin.

@@ -1,15 +1,11 @@
 # account-takes-over-the-wallets-password
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `account_with_the_wallets_password_takes_nothing_from_it`
-- **Tests:** none
-
-## Known issue
-
-An account with the name and password of `wallet_auth` is taken in silence, and strands that wallet's records and slots.
+- **Tests:** `no_file_moves_a_client_away_from_its_records`, `account_with_the_wallets_password_takes_nothing_from_it`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ An operator lists an account with the name and password of `wallet_auth`, as whe
 
 ## Cause
 
-rpc/src/auth.rs lets the list win, and nothing compares it with the other passwords. Refuse such a file. rpc/src/accounts.rs also ignores the list in use, so a changed `id` under the same name strands a customer's slots in the same way, which was seen once: refuse that too. The cause is read.
+The list of accounts won over the settings' passwords, and nothing compared the two. A renewed list was not compared with the one in use either, so a changed `id` stranded a customer's slots in the same way.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A file is faulty if an account has the name and password of another role, or if a name in use gets another `id`.
+
+## Cost
+
+An `id` that is changed while the server is down goes unnoticed, since the server stores no list.

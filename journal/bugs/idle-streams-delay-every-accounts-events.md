@@ -1,15 +1,11 @@
 # idle-streams-delay-every-accounts-events
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `idle_streams_do_not_hold_back_an_accounts_events`
-- **Tests:** none
-
-## Known issue
-
-Thousands of idle `/events` streams can make every account's events over ten seconds late.
+- **Tests:** `an_account_is_woken_by_its_own_events_and_misses_only_those`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ Thousands of idle `/events` streams can make every account's events over ten sec
 
 ## Cause
 
-By reading: Each stream walks the whole shared log, and locks it and clones each event before its filter looks (rpc/src/events.rs). All take turns at one turnstile. Keep the ids of each account's events, and wake only its streams.
+Every event woke every stream. Each walked the whole shared log, and cloned each event before its filter looked.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+The log keeps the ids of each account's events, and wakes only that account's streams. A stream is told `missed` only if one of its own has left the log.
+
+## Cost
+
+Eight bytes for each event. The idle stream of a removed account may stay open until its next keep-alive, and is told nothing.

@@ -1,15 +1,11 @@
 # one-accounts-watch-validates-anothers-lost-cursor
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on accounts
 - **Cases:** `a_new_node_refuses_an_accounts_old_cursor_whatever_others_watch`, `old_cursor_gets_no_listing_until_its_own_account_watches_again`, `emptied_node_refuses_every_accounts_old_cursor`
-- **Tests:** none
-
-## Known issue
-
-After a wipe, one account's watch makes `listspends` accept another's old cursor, and miss its spends. Watch everything again after a loss.
+- **Tests:** `a_new_node_refuses_an_accounts_old_cursor_whatever_others_watch`, `emptied_node_refuses_every_accounts_old_cursor`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ After the provider's disk is replaced and no backup restored, `listspends` with 
 
 ## Cause
 
-`saved/src/watch/listing.rs` asks whether the table has ever had a row, and not whether this account has. Proven by the control. Refuse another table's cursor until the viewer has a watch in this one. f7429a71 has no accounts.
+`saved/src/watch/listing.rs` asked whether the table had ever had a row, and not whether this account had a watch. An arming of its own vouched too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+Another table's cursor is -28 until its viewer watches an outpoint in this one.
+
+## Cost
+
+A wallet that watches nothing must drop its cursor after a move to another store.

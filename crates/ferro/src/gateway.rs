@@ -56,7 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn check(config: &Config, is_offline: bool) -> anyhow::Result<ExitCode> {
     config.tls.iter().try_for_each(CertificateFiles::check)?;
-    config.accounts.as_deref().map_or(Ok(()), Accounts::check)?;
+    config.accounts.iter().try_for_each(|it| Accounts::check(it, &config.taken_passwords()))?;
     let trust = Trust::authorities(config.ca.as_deref())?;
     let nodes = if is_offline { &[][..] } else { &config.nodes };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

@@ -126,6 +126,11 @@ impl Config {
         Ok(others.fold(operators, |all, (_, role, password)| all.with(role, password)))
     }
 
+    /// The passwords that no account may have, with their settings.
+    pub fn taken_passwords(&self) -> Vec<(&'static str, &str)> {
+        self.passwords().map(|(key, _, password)| (key, password)).collect()
+    }
+
     /// Each password that is set, with its setting and its role. The operator's is first.
     fn passwords(&self) -> impl Iterator<Item = (&'static str, Role, &str)> {
         let all = [

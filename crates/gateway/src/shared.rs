@@ -49,8 +49,9 @@ impl Gateway {
             .transpose()
             .map_err(io::Error::other)?;
         let trust = Trust::authorities(config.ca.as_deref()).map_err(io::Error::other)?;
+        let load = |path| Accounts::load(path, &config.taken_passwords());
         let accounts =
-            config.accounts.as_deref().map(Accounts::load).transpose().map_err(io::Error::other)?;
+            config.accounts.as_deref().map(load).transpose().map_err(io::Error::other)?;
         let (events, budget) = (Events::new(config.nodes.len()), Budget::default());
         let group = Arc::new(Group::new(config, &trust, &budget).map_err(io::Error::other)?);
         Ok(Self {

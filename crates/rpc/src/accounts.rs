@@ -71,7 +71,10 @@ pub struct Accounts(Arc<Renewed<List>>);
 /// The hash of a client's credentials, so that the time of a look-up says nothing of a password.
 pub(crate) type Token = [u8; 32];
 
+#[derive(Default)]
 struct List {
+    /// The server's other passwords, and the setting of each.
+    taken: HashMap<Token, &'static str>,
     by_token: HashMap<Token, Account>,
     by_id: BTreeMap<u32, (String, Account)>,
 }
@@ -88,14 +91,16 @@ struct Section {
 }
 
 impl Accounts {
-    /// Reads the file, and goes on following it.
-    pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        Renewed::load(vec![path.to_owned()]).map(Self)
+    /// Reads the file, and goes on following it. No account may have one of the `taken` passwords, which come
+    /// with the names of their settings.
+    pub fn load(path: &Path, taken: &[(&'static str, &str)]) -> Result<Self, ConfigError> {
+        Renewed::load_after(Some(&List::beside(taken)), vec![path.to_owned()]).map(Self)
     }
 
     /// Fails as [`load`](Self::load) would.
-    pub fn check(path: &Path) -> Result<(), ConfigError> {
-        List::from_files(&renewal::read::<List>(&[path.to_owned()])?, None).map(drop)
+    pub fn check(path: &Path, taken: &[(&'static str, &str)]) -> Result<(), ConfigError> {
+        let files = renewal::read::<List>(&[path.to_owned()])?;
+        List::from_files(&files, Some(&List::beside(taken))).map(drop)
     }
 
     /// What to tell the operator while the file is not the one in use.
@@ -126,6 +131,18 @@ pub(crate) fn token_of(encoded: &[u8]) -> Token {
     sha256(&[encoded])
 }
 
+fn token_for(credentials: &str) -> Token {
+    token_of(BASE64_STANDARD.encode(credentials).as_bytes())
+}
+
+impl List {
+    /// An empty one.
+    fn beside(taken: &[(&'static str, &str)]) -> Self {
+        let taken = taken.iter().map(|(key, credentials)| (token_for(credentials), *key)).collect();
+        Self { taken, ..Self::default() }
+    }
+}
+
 impl Renewable for List {
     type File = (PathBuf, String);
     const NAME: &str = "list of accounts";
@@ -135,9 +152,12 @@ impl Renewable for List {
         Ok((path.to_owned(), text))
     }
 
-    fn from_files(files: &[Self::File], _: Option<&Self>) -> Result<Self, ConfigError> {
+    fn from_files(files: &[Self::File], old: Option<&Self>) -> Result<Self, ConfigError> {
         let source = Source::of(&files[0].0, &files[0].1);
-        let mut list = Self { by_token: HashMap::new(), by_id: BTreeMap::new() };
+        let taken = old.map(|old| old.taken.clone()).unwrap_or_default();
+        let mut list = Self { taken, ..Self::default() };
+        let in_use = old.iter().flat_map(|old| &old.by_id);
+        let old_ids = HashMap::<_, _>::from_iter(in_use.map(|(id, (name, _))| (name, *id)));
         for (name, section) in source.parse::<BTreeMap<String, Section>>()? {
             let Section { id, password, quota_bytes, armed_quota_bytes, max_watched } = section;
             let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_@".contains(c);
@@ -159,14 +179,23 @@ impl Renewable for List {
                 );
                 source.require(false, &format!("{name}.id"), &fix)?;
             }
+            // Either would move a client away from its slots, and leave its revoked states armed there.
+            let token = token_for(&format!("{name}:{password}"));
+            if let Some(key) = list.taken.get(&token) {
+                let fix = format!("must differ from `{key}`, whose client would lose its records");
+                source.require(false, &format!("{name}.password"), &fix)?;
+            }
+            if let Some(old_id) = old_ids.get(&name).filter(|old_id| **old_id != id) {
+                let fix = format!("must stay {old_id}, under which its records are stored");
+                source.require(false, &format!("{name}.id"), &fix)?;
+            }
             let account = Account {
                 id,
                 quota_bytes: quota_bytes.unwrap_or(16 << 20),
                 armed_quota_bytes: armed_quota_bytes.unwrap_or(256 << 20),
                 max_watched: max_watched.unwrap_or(10_000),
             };
-            let encoded = BASE64_STANDARD.encode(format!("{name}:{password}"));
-            list.by_token.insert(token_of(encoded.as_bytes()), account);
+            list.by_token.insert(token, account);
             list.by_id.insert(id, (name, account));
         }
         Ok(list)
@@ -195,5 +224,25 @@ impl FromStr for Account {
             armed_quota_bytes,
             max_watched: watched.try_into().map_err(drop)?,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_file_moves_a_client_away_from_its_records() {
+        let renew = |old: &List, name: &str, id: u32, password: &str| {
+            let text = format!("[{name}]\nid = {id}\npassword = '{password}'\n");
+            List::from_files(&[("accounts.toml".into(), text)], Some(old))
+                .map_err(|it| it.to_string())
+        };
+        let list = renew(&List::beside(&[("wallet_auth", "wallet:w")]), "alice", 1, "a").unwrap();
+        assert!(renew(&list, "wallet", 2, "w").err().unwrap().contains("`wallet_auth`"));
+        assert!(renew(&list, "alice", 2, "a").err().unwrap().contains("must stay 1"));
+        for (name, id, password) in [("wallet", 2, "other"), ("carol", 1, "a"), ("alice", 1, "w")] {
+            assert!(renew(&list, name, id, password).is_ok());
+        }
     }
 }

@@ -100,7 +100,7 @@ impl Authenticator {
         Self { accounts, ..self }
     }
 
-    /// Whom `authorization` lets in. An account gains nothing by having another role's password.
+    /// Whom `authorization` lets in.
     pub(crate) fn pass(&self, authorization: &[u8]) -> Option<Pass> {
         let listed = self.accounts.as_ref().and_then(|accounts| {
             let (scheme, given) = authorization.split_at_checked("Basic ".len())?;

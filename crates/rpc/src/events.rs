@@ -3,7 +3,7 @@
 //! The writer appends to one bounded log and never waits for a client. Each stream is only a
 //! position in that log, so a client that reconnects carries on where it was, and one that fell
 //! behind the log's end is told so. A stream writes its text as the socket takes it, so a client costs
-//! one chunk of memory, however large the events are.
+//! one chunk of memory, however large the events are. An account's stream is woken only by its own events.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
@@ -82,10 +82,8 @@ impl Filter {
         Self { pass: Some(pass), ..self }
     }
 
-    fn picks(&self, event: &impl Logged) -> bool {
-        let viewer = self.pass.as_ref().and_then(Pass::viewer);
-        viewer.zip(event.account()).is_none_or(|(viewer, owner)| viewer == owner)
-            && self.txid.is_none_or(|txid| event.concerns(&txid))
+    fn viewer(&self) -> Option<u32> {
+        self.pass.as_ref().and_then(Pass::viewer)
     }
 }
 
@@ -100,20 +98,30 @@ struct Log<E: Logged> {
     /// The id of the newest event, or `start_id` if there has been none.
     last_id: u64,
     events: VecDeque<E>,
+    /// By [account](Logged::account). The operator's file bounds these.
+    lanes: HashMap<Option<u32>, Lane>,
     /// What they share, and how many have each.
     shared: HashMap<E::Shared, usize>,
     bytes: usize,
 }
 
+/// Where one account's events are, or those that concern all.
+#[derive(Debug, Default)]
+struct Lane {
+    ids: VecDeque<u64>,
+    /// That of the last which has left the log.
+    lost_id: u64,
+    /// Wakes the account's streams.
+    news: watch::Sender<()>,
+}
+
 /// What comes after some position in the log.
 #[derive(Debug, PartialEq)]
 enum Next<E> {
-    Event(E),
+    /// With its id.
+    Event(u64, E),
     /// There is a gap, and the stream carries on from `resume_after`.
-    Missed {
-        reason: &'static str,
-        resume_after: u64,
-    },
+    Missed { reason: &'static str, resume_after: u64 },
 }
 
 impl<E: Logged> Default for EventLog<E> {
@@ -123,6 +131,7 @@ impl<E: Logged> Default for EventLog<E> {
             start_id,
             last_id: start_id,
             events: VecDeque::new(),
+            lanes: HashMap::new(),
             shared: HashMap::new(),
             bytes: 0,
         };
@@ -142,6 +151,9 @@ impl<E: Logged> EventLog<E> {
             log.events.clear();
             log.shared.clear();
             (log.bytes, log.last_id) = (0, log.last_id + 1);
+            log.lanes.values_mut().for_each(|lane| lane.ids.clear());
+            log.lanes.entry(None).or_default().lost_id = log.last_id;
+            log.wake(None);
         });
     }
 
@@ -159,7 +171,14 @@ impl<E: Logged> EventLog<E> {
         };
         // An id without data dispatches nothing, but lets a client resume before its first event.
         let opening = Bytes::from(format!(": ferro\nid: {position}\n\n"));
-        let cursor = Cursor { log, turnstile: self.1.clone(), position, filter, unwritten: None };
+        let mut own_news = None;
+        self.0.send_if_modified(|log| {
+            let lane = filter.viewer().map(|viewer| log.lanes.entry(Some(viewer)).or_default());
+            own_news = lane.map(|lane| lane.news.subscribe());
+            false
+        });
+        let cursor =
+            Cursor { log, own_news, turnstile: self.1.clone(), position, filter, unwritten: None };
         let rest = stream::unfold(cursor, |mut cursor| async move {
             Some((cursor.next_chunk().await?, cursor))
         });
@@ -194,11 +213,27 @@ impl<E: Logged> Log<E> {
         {
             self.release(oldest);
         }
+        let account = event.account();
         self.events.push_back(event);
         self.last_id += 1;
+        self.lanes.entry(account).or_default().ids.push_back(self.last_id);
+        self.wake(account);
+    }
+
+    fn wake(&self, account: Option<u32>) {
+        match account {
+            Some(_) => self.lanes[&account].news.send_replace(()),
+            None => self.lanes.values().for_each(|lane| lane.news.send_replace(())),
+        }
     }
 
     fn release(&mut self, mut event: E) {
+        let lane = self.lanes.get_mut(&event.account()).expect("each event is in a lane");
+        lane.lost_id = lane.ids.pop_front().expect("each event is in a lane");
+        // Each account in turn could otherwise keep the memory for a whole log's ids.
+        if lane.ids.len() < lane.ids.capacity() / 4 {
+            lane.ids.shrink_to_fit();
+        }
         self.bytes -= event.size_bytes();
         for shared in event.shared() {
             if let Entry::Occupied(mut count) = self.shared.entry(shared.clone()) {
@@ -210,19 +245,31 @@ impl<E: Logged> Log<E> {
         }
     }
 
-    fn after(&self, id: u64) -> Option<Next<E>> {
+    /// Among the events that `viewer` is shown.
+    fn after(&self, id: u64, viewer: Option<u32>) -> Option<Next<E>> {
         let before_oldest = self.last_id - self.events.len() as u64;
         let missed = |reason| Some(Next::Missed { reason, resume_after: before_oldest });
         if !(self.start_id..=self.last_id).contains(&id) {
             return missed("restarted");
         }
-        let Some(skipped) = id.checked_sub(before_oldest) else { return missed("overflow") };
-        self.events.get(skipped as usize).cloned().map(Next::Event)
+        let lanes = || [viewer, None].into_iter().filter_map(|account| self.lanes.get(&account));
+        let next_in = |lane: &Lane| lane.ids.get(lane.ids.partition_point(|it| *it <= id)).copied();
+        let (is_lost, next_id) = match viewer {
+            Some(_) => (lanes().any(|it| id < it.lost_id), lanes().filter_map(next_in).min()),
+            None => (id < before_oldest, Some(id + 1)),
+        };
+        if is_lost {
+            return missed("overflow");
+        }
+        let event = self.events.get((next_id? - before_oldest - 1) as usize)?;
+        Some(Next::Event(next_id?, event.clone()))
     }
 }
 
 struct Cursor<E: Logged> {
     log: watch::Receiver<Log<E>>,
+    /// Absent if it is shown all accounts.
+    own_news: Option<watch::Receiver<()>>,
     turnstile: Turnstile,
     /// The id of the last event that this client has been given any of.
     position: u64,
@@ -244,11 +291,21 @@ impl<E: Logged> Cursor<E> {
             if self.unwritten.is_some() {
                 continue;
             }
-            let news = self.log.wait_for(|log| log.last_id != self.position);
-            match timeout_at(keep_alive_at, news).await {
-                Ok(log) if Instant::now() < keep_alive_at => drop(log.ok()?),
+            match timeout_at(keep_alive_at, self.news()).await {
+                Ok(news) if Instant::now() < keep_alive_at => news?,
                 _ => return Some(Bytes::from_static(b":\n\n")),
             }
+        }
+    }
+
+    /// Waits until there may be something to tell. `None` if the log is gone.
+    async fn news(&mut self) -> Option<()> {
+        let Self { log, own_news, position, filter, .. } = self;
+        let has_news = |log: &Log<E>| log.after(*position, filter.viewer()).is_some();
+        match own_news {
+            Some(_) if has_news(&log.borrow()) => Some(()),
+            Some(own_news) => own_news.changed().await.ok(),
+            None => log.wait_for(has_news).await.ok().map(drop),
         }
     }
 
@@ -267,7 +324,7 @@ impl<E: Logged> Cursor<E> {
                 chunk.extend_from_slice(b"\n\n");
                 self.unwritten = None;
             }
-            let next = self.log.borrow().after(self.position);
+            let next = self.log.borrow().after(self.position, self.filter.viewer());
             let Some(next) = next.filter(|_| chunk.len() < TURN_BYTES) else { break };
             self.unwritten = self.advance(next);
         }
@@ -281,9 +338,10 @@ impl<E: Logged> Cursor<E> {
                 self.position = resume_after;
                 ("missed".to_owned(), whole(missed(reason).to_string()))
             }
-            Next::Event(event) => {
-                self.position += 1;
-                self.filter.picks(&event).then(|| event.describe())?
+            Next::Event(id, event) => {
+                self.position = id;
+                let is_picked = self.filter.txid.is_none_or(|txid| event.concerns(&txid));
+                is_picked.then(|| event.describe())?
             }
         };
         Some(Box::new(whole(format!("id: {}\nevent: {name}\ndata: ", self.position)).chain(data)))
@@ -335,11 +393,63 @@ mod tests {
         let log = events.0.borrow();
         let missed = |reason| Some(Next::Missed { reason, resume_after: log.start_id + 2 });
 
-        assert_eq!(log.after(log.last_id - 1), Some(Next::Event((MAX_EVENTS + 2, 0))));
-        assert_eq!(log.after(log.start_id + 2), Some(Next::Event((3, 0))));
-        assert_eq!(log.after(log.start_id + 1), missed("overflow"));
-        assert_eq!(log.after(log.start_id - 1), missed("restarted"));
-        assert_eq!(log.after(log.last_id + 1), missed("restarted"));
+        for viewer in [None, Some(1)] {
+            let (after, last) = (|id| log.after(id, viewer), (MAX_EVENTS + 2, 0));
+            assert_eq!(after(log.last_id - 1), Some(Next::Event(log.last_id, last)));
+            assert_eq!(after(log.start_id + 2), Some(Next::Event(log.start_id + 3, (3, 0))));
+            assert_eq!(after(log.start_id + 1), missed("overflow"));
+            assert_eq!(after(log.start_id - 1), missed("restarted"));
+            assert_eq!(after(log.last_id + 1), missed("restarted"));
+        }
+    }
+
+    /// The id of its account.
+    impl Logged for u32 {
+        type Shared = ();
+
+        fn shared(&mut self) -> &mut [()] {
+            &mut []
+        }
+
+        fn shared_bytes((): &()) -> usize {
+            0
+        }
+
+        fn size_bytes(&self) -> usize {
+            0
+        }
+
+        fn concerns(&self, _: &Txid) -> bool {
+            true
+        }
+
+        fn account(&self) -> Option<u32> {
+            Some(*self)
+        }
+
+        fn describe(self) -> (String, Pieces) {
+            (self.to_string(), whole(String::new()))
+        }
+    }
+
+    #[test]
+    fn an_account_is_woken_by_its_own_events_and_misses_only_those() {
+        let events = EventLog::<u32>::default();
+        events.push(1);
+        let (news, own_id) = {
+            let log = events.0.borrow();
+            (log.lanes[&Some(1)].news.subscribe(), log.last_id)
+        };
+        (0..=MAX_EVENTS).for_each(|_| events.push(2));
+        let after = |id| events.0.borrow().after(id, Some(1));
+        assert!(!news.has_changed().unwrap() && after(own_id).is_none());
+        assert!(matches!(after(own_id - 1), Some(Next::Missed { reason: "overflow", .. })));
+
+        events.push(1);
+        let last_id = events.0.borrow().last_id;
+        assert!(news.has_changed().unwrap() && after(own_id) == Some(Next::Event(last_id, 1)));
+        events.lose_all();
+        assert!(matches!(after(last_id), Some(Next::Missed { .. })));
     }
 
     #[tokio::test]

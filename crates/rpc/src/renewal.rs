@@ -32,8 +32,13 @@ struct State<T> {
 
 impl<T: Renewable> Renewed<T> {
     pub fn load(paths: Vec<PathBuf>) -> Result<Arc<Self>, ConfigError> {
+        Self::load_after(None, paths)
+    }
+
+    /// The same, in the place of `old`.
+    pub fn load_after(old: Option<&T>, paths: Vec<PathBuf>) -> Result<Arc<Self>, ConfigError> {
         let (files, first) = (read::<T>(&paths)?, paths[0].clone());
-        let value = Arc::new(T::from_files(&files, None)?);
+        let value = Arc::new(T::from_files(&files, old)?);
         let renewed = Arc::new(Self(Mutex::new(State { value, refusal: None })));
         let weak = Arc::downgrade(&renewed);
         let thread = thread::Builder::new()

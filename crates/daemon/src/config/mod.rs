@@ -47,7 +47,7 @@ impl Config {
     pub fn load(path: &Path, overrides: &[Override]) -> Result<Self, ConfigError> {
         let mut node = NodeFile::load(path, overrides)?;
         node.rpc.tls.iter().try_for_each(CertificateFiles::check)?;
-        node.rpc.accounts.as_deref().map_or(Ok(()), Accounts::check)?;
+        node.rpc.accounts.iter().try_for_each(|path| Accounts::check(path, &node.passwords()))?;
         let network = NetworkFile::load(&node.network)?;
         let secret = Secret::load_or_create(&node.key_file)?;
         let joined = node.group.join(secret.id(), &mut node.peers.addnode);

@@ -108,7 +108,7 @@ pub(super) fn refusal(
 /// Whether any rung of a ladder may have such rivals.
 pub(super) fn may_meet_rivals(ladder: &Record, reconciler: &Reconciler, cx: &Context<'_>) -> bool {
     let rungs = ClientPackage::new(ladder.submitted_txs().cloned().collect(), Vec::new(), None);
-    with_trial(&rungs, reconciler, |trial| trial.may_replace(cx))
+    with_trial(&rungs.sent_by(ladder.submitter), reconciler, |trial| trial.may_replace(cx))
 }
 
 fn asks_the_same(own: &Refusal, other: &Refusal) -> bool {

@@ -109,15 +109,49 @@ impl Trial<'_> {
         Ok(Some(verdict).filter(|verdict| verdict.as_ref().err().is_none_or(is_outbid)))
     }
 
-    /// Whether the package may have a conflict, while some record is out of the pool. It reads no record.
+    /// Whether the package may have a conflict, while some record is out of the pool.
     pub(crate) fn may_replace(&self, cx: &Context<'_>) -> bool {
         let (catalog, stats) = (&self.records.catalog, self.records.catalog.stats());
         let mut new = self.all().filter(|tx| !cx.pool.contains(&tx.txid()));
         stats.unjudged + stats.waiting + stats.conflicted > 0
             && new.any(|tx| {
+                let outside = || {
+                    let mut rivals = rivals(tx, catalog, cx);
+                    rivals.retain(|slot| {
+                        may_be_held(&catalog[*slot]) && self.doubt_of(*slot).is_some()
+                    });
+                    rivals
+                };
                 tx.outpoints().any(|coin| cx.pool.spender(&coin).is_some())
-                    || rivals(tx, catalog, cx).iter().any(|slot| may_be_held(&catalog[*slot]))
+                    || self.may_count(outside(), cx)
             })
+    }
+
+    /// Whether any of these rivals may be taken to be at the builders. The others must change no answer at all.
+    fn may_count(&self, rivals: BTreeSet<RecordSlot>, cx: &Context<'_>) -> bool {
+        if rivals.iter().any(|slot| self.doubt_of(*slot) == Some(false)) {
+            return true;
+        }
+        let bytes = rivals.iter().map(|slot| u64::from(self.records.catalog[*slot].disk_bytes));
+        let are_too_many = rivals.len() > MAX_READ.0 || bytes.sum::<u64>() > MAX_READ.1;
+        let counts = |slot: RecordSlot| {
+            let record = self.records.get(slot).ok()?;
+            let outlook =
+                RungOutlook::of(record.txids((self.rung_of)(slot)), &record, cx.pool, cx.chain);
+            Some(connected_parts(&outlook.unconfirmed).iter().any(|it| !self.may_be_pinned_by(it)))
+        };
+        are_too_many || rivals.into_iter().any(|slot| counts(slot).unwrap_or(true))
+    }
+
+    /// Whether a record may be a pin that no builder will take. `None` if they have refused it.
+    fn doubt_of(&self, slot: RecordSlot) -> Option<bool> {
+        match self.records.cache.majority(slot) {
+            Majority::Refuses | Majority::HoldsRival => None,
+            Majority::Unknown | Majority::Disputes => {
+                Some(!self.records.catalog[slot].submitter.is_believed_by(self.caller))
+            }
+            Majority::Holds => Some(false),
+        }
     }
 
     fn all(&self) -> impl Iterator<Item = &Tx> {
@@ -138,7 +172,11 @@ impl Trial<'_> {
                 clusters.push(cluster);
             }
             txs.retain(|tx| visited.insert(tx.txid()));
-            for slot in neighbours(&txs, catalog, cx) {
+            // Another's pins must not use up the reads before the records that surely count.
+            let mut found = neighbours(&txs, catalog, cx);
+            found.retain(|slot| self.doubt_of(*slot).is_some());
+            found.sort_by_key(|slot| self.doubt_of(*slot));
+            for slot in found {
                 if read.len() < MAX_READ.0 && bytes < MAX_READ.1 && read.insert(slot) {
                     bytes += u64::from(catalog[slot].disk_bytes);
                     for family in self.families_of(slot, cx)? {
@@ -159,13 +197,7 @@ impl Trial<'_> {
         cx: &mut Context<'_>,
     ) -> Result<Vec<Vec<Tx>>, StorageError> {
         let (records, mut families) = (self.records, Vec::new());
-        let is_doubted = match records.cache.majority(slot) {
-            Majority::Refuses | Majority::HoldsRival => return Ok(families),
-            Majority::Unknown | Majority::Disputes => {
-                !records.catalog[slot].submitter.is_believed_by(self.caller)
-            }
-            Majority::Holds => false,
-        };
+        let Some(is_doubted) = self.doubt_of(slot) else { return Ok(families) };
         let record = records.get(slot)?;
         let outlook =
             RungOutlook::of(record.txids((self.rung_of)(slot)), &record, cx.pool, cx.chain);

@@ -79,7 +79,7 @@ impl SpendPage {
         let nothing = Mark { block: BlockId::at(0, chain), serial: 0 };
         let start = SpendCursor { table_id: table.head.id, heard: nothing, paging: None };
         let (SpendCursor { heard, paging, .. }, undone_above) =
-            cursor.unwrap_or(start).valid_for(table, chain)?;
+            cursor.unwrap_or(start).valid_for((table, viewer), chain)?;
         let (goal, first) = paging.unwrap_or((covered, 0));
         let goal = Mark { serial: goal.serial.min(covered.serial), ..goal };
 
@@ -158,9 +158,15 @@ impl SpendPage {
 
 impl SpendCursor {
     /// What is left of it here, and the height above which its blocks are gone. If in doubt, it covers less.
-    fn valid_for(mut self, table: &Table, chain: &Chain) -> Option<(Self, Option<u32>)> {
-        // Its wallet has watched something, and this table has never had a row. So that is lost.
-        if self.table_id != 0 && table.head.id == 0 {
+    fn valid_for(
+        mut self,
+        (table, viewer): (&Table, Option<Submitter>),
+        chain: &Chain,
+    ) -> Option<(Self, Option<u32>)> {
+        // It is from another table, and its wallet watches nothing in this one. So its watches are lost.
+        let watched =
+            viewer.map_or(table.watched_count() as u64, |it| table.census.usage(it).watched);
+        if ![0, table.head.id].contains(&self.table_id) && watched == 0 {
             return None;
         }
         let (tree, mut undone_above) = (chain.tree(), None);

@@ -1,5 +1,6 @@
 //! One account's calls cost another nothing, and an honest account's quota never costs it a rescue.
 
+mod apart;
 mod pins;
 mod quotas;
 mod waiting;

@@ -1,4 +1,4 @@
-//! At a full relay, only the builders' word makes another's record a rival that must be outbid.
+//! Another account's records are rivals only as far as the pools have them, and hide no other rival.
 
 use ferro_delivery::Majority;
 
@@ -45,4 +45,16 @@ fn an_accounts_unanswered_pin_keeps_no_strangers_claim_out() {
     let mut rig = full_relay();
     rig.accept(MALLORY, package(&[&pin()]));
     rig.submit_as_stranger(&[&claim(3_000)]).unwrap();
+}
+
+#[test]
+fn anothers_bumps_hide_no_rival() {
+    let mut rig = Rig { audit: None, ..Rig::new(Limits::default()) };
+    rig.accept(ALICE, package(&[&claim(1_000)]));
+    let rival = |index: u32| spend(&[coin(0), coin(index)], 500 * u64::from(index)).build();
+    (10..80).for_each(|index| rig.accept(MALLORY, package(&[&rival(index)])));
+    rig.events.clear();
+    assert!(rig.relay(&[&rival(99)]));
+    rig.settle();
+    assert!(rig.events.iter().any(|event| event.owner == Submitter::of_account(ALICE)));
 }

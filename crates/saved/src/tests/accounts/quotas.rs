@@ -6,23 +6,23 @@ use crate::{Arming, Claim, Memo, WatchChange, WatchLimit};
 const QUOTA_BYTES: u64 = ALLOWANCE.quota_bytes;
 
 /// Only its small first rung is ever shown.
-fn padded_rungs(index: u32, pad: usize) -> Vec<Tx> {
+pub(super) fn padded_rungs(index: u32, pad: usize) -> Vec<Tx> {
     let top = spend(&[coin(index)], 1_000_000).witness_pad(pad);
     vec![spend(&[coin(index)], 1_000).build(), top.build()]
 }
 
 /// One that waits for a parent which never comes.
-fn sleeper(index: u32, fee_sat: u64, pad: usize) -> Arming {
+pub(super) fn sleeper(index: u32, fee_sat: u64, pad: usize) -> Arming {
     let never = spend(&[coin(index)], 500).build();
     let txs = vec![spend(&[Utxo::of(&never, 0)], fee_sat).witness_pad(pad).build()];
     Arming { txs, ladder: None, funding: Some(coin(index).outpoint), rung_is_goal: false }
 }
 
-fn due(children: Vec<Tx>) -> Arming {
+pub(super) fn due(children: Vec<Tx>) -> Arming {
     Arming { txs: Vec::new(), ladder: Some((children, 1_000)), funding: None, rung_is_goal: false }
 }
 
-fn lone_and_leader() -> [Rig; 2] {
+pub(super) fn lone_and_leader() -> [Rig; 2] {
     // The ledger's rules know no named accounts.
     [Rig::new(Limits::default()), Rig::leader()].map(|rig| Rig { audit: None, ..rig })
 }
@@ -52,7 +52,7 @@ impl Rig {
         self.arm_as(Sequence { memo, ..by(account) }, sleeper(1, 1_000 + sequence, pad))
     }
 
-    fn begin_change(&mut self, account: u32, change: WatchChange) -> CallId {
+    pub(super) fn begin_change(&mut self, account: u32, change: WatchChange) -> CallId {
         self.calls += 1;
         let Sequence { submitter, allowance, .. } = by(account);
         self.saved.handle_watch(CallId(self.calls), change.made_by(submitter, allowance), None);
@@ -79,7 +79,7 @@ impl Rig {
             .is_none()
     }
 
-    fn rest(&mut self) {
+    pub(super) fn rest(&mut self) {
         if self.log.is_some() { self.commit() } else { self.settle() }
     }
 
@@ -88,7 +88,7 @@ impl Rig {
         assert!(bytes <= quotas * QUOTA_BYTES, "the disk has {bytes} bytes");
     }
 
-    fn usage_of(&self, account: u32) -> crate::Usage {
+    pub(super) fn usage_of(&self, account: u32) -> crate::Usage {
         let owner = Submitter::of_account(account);
         self.saved.usages(Some(owner))[&owner]
     }
