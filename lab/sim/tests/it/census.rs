@@ -27,6 +27,29 @@ fn no_rescue_is_late_and_the_queues_drain_although_all_builders_are_slow() {
     assert!(summary.late == 0 && summary.eligible > 500, "{summary}");
 }
 
+/// Returns the slowest payment's time, once no rescue has been late and all builders have recovered.
+fn slowest_payment_s(trouble: &str, short: f64) -> f64 {
+    let summary = crate::sim(&format!("census --trouble {trouble} {SIZE}"));
+    assert_eq!(summary.figures["builders_short_when_the_trouble_ends"], short, "{summary}");
+    assert_eq!(summary.violations, 0, "{summary}");
+    for rescues in ["rescues by courier", "carried rescues"].map(|it| &summary.contested[it]) {
+        assert!(rescues.count > 400 && rescues.max_s < 10.0, "{summary}");
+    }
+    summary.contested["payments"].max_s
+}
+
+#[test]
+fn no_rescue_is_late_and_all_recover_although_all_builders_are_short_of_time() {
+    slowest_payment_s("all-short", 20.0);
+}
+
+#[test]
+#[should_panic(expected = "known bug payments-are-late-at-a-short-builder")]
+fn nothing_is_late_at_a_third_of_the_builders_that_are_short_beside_censors() {
+    let slowest_s = slowest_payment_s("short-and-censors", 7.0);
+    assert!(slowest_s < 10.0, "known bug payments-are-late-at-a-short-builder");
+}
+
 const SMALL: &str = "--nodes 24 --builders 12 --tx-per-s 20 --exits-per-s 1";
 
 #[test]
