@@ -40,6 +40,21 @@ To free a close as soon as *any* spend of its funding has confirmed would let a 
 
 `crates/saved/src/tests/arming/model` draws two accounts' channels at a lone node or a leader, with kills, failed writes, bumps, removals, old disks, damage, restores, hand-overs and stand-ins. It treats a group as one store.
 
+Each of these faults was planted, and the model was given 3,000 histories to find it. The four that it missed have tests of their own, which failed.
+
+| Planted | First failing history |
+|---|--:|
+| Imports are not held | 1 |
+| A slot's mark is ignored | 9 |
+| A slot without a row ignores other spends of its funding | 13 |
+| A stand-in takes new sequences | 21 |
+| A loss doubts nothing, or a hand-over frees a held close | 24 |
+| `--doubt` is ignored | 30 |
+| A state fires while the write that ends it is under way | 877 |
+| A write in doubt is forgotten, a row's end writes no mark, a late close is taken, or a fired record outlasts a higher sequence | None |
+
+It also found a fault in the cure, after about 6,000 histories. A salvage can bring back an earlier count of serials, and the doubt went only up to that count. A start now takes the highest serial of any row.
+
 ## What is left
 
 A machine that is put back whole, with its key's files, passes for current unless the operator runs `--doubt`. A close without a slot fires at each member by itself, so it is held only once that member knows of the doubt. A stand-in that becomes a member forgets that it refuses new sequences.

@@ -165,7 +165,12 @@ impl Table {
                     _ => store.delete_later(key),
                 }
             }
-            Key::Head => self.head = Head::decode(bytes)?,
+            // A salvage may have brought back an earlier one.
+            Key::Head => {
+                let head = Head::decode(bytes)?;
+                self.head =
+                    Head { last_serial: head.last_serial.max(self.head.last_serial), ..head };
+            }
             Key::Mark | Key::Own | Key::Size | Key::Floor | Key::Doubt => {}
         }
         Ok(())

@@ -170,6 +170,24 @@ fn the_mark_of_a_loss_stays_until_its_doubt_is_written() {
 }
 
 #[test]
+fn a_close_is_held_whichever_value_a_salvage_has_taken_back() {
+    let mut first = rig();
+    first.change(watch());
+    let before = first.disk.records();
+    first.arm_close(1, LOCK_HEIGHT);
+    for earlier in before {
+        let mut rig = rig();
+        (rig.audit, rig.now) = (None, first.now);
+        rig.disk.apply(
+            first.disk.records().into_iter().chain([earlier]).map(|(key, it)| (key, Some(it))),
+        );
+        rig.start_after(Loss::Damaged);
+        rig.vouch(false);
+        assert!(!rig.fires_first_state());
+    }
+}
+
+#[test]
 fn a_hand_over_holds_only_what_its_member_held() {
     let other = spend(&[coin(7)], 500).lock_time(500).build();
     let restored =

@@ -202,6 +202,21 @@ fn a_state_waits_for_its_mark_if_no_start_could_tell_that_it_has_fired() {
 }
 
 #[test]
+fn a_state_does_not_fire_while_a_slow_disk_writes_the_next() {
+    let mut rig = rig();
+    rig.arm_close(1, 1);
+    rig.begin_claim_by(close(2, 500), 2);
+    rig.with(Saved::handle_timeout);
+    rig.reorganize(0, &[Vec::new()]);
+    for _ in 0..20 {
+        rig.now += Duration::from_millis(100);
+        rig.with(Saved::handle_timeout);
+    }
+    assert!(matches!(rig.reply(CallId(0)), Reply::Watching(Ok(_))));
+    assert!(!rig.pool.contains(&commitment(1).txid()));
+}
+
+#[test]
 fn a_slot_stays_open_beside_a_public_fee_parent_and_after_a_disarming() {
     let fee_parent = spend(&[coin(1)], 500).build();
     for funding in [None, Some(coin(0).outpoint)] {
