@@ -6,6 +6,7 @@
 //!   leads, which tip answers come from, and whose events count.
 //! - `changes` gives submissions and abandonments to the leader. If that takes long, it parks the
 //!   submissions at every member. The `ledger` says what each call has come to.
+//! - `forwarding` brings commits to a member that is cut off from the others.
 //! - `reads` asks the leader, or for the chain any member on the tip.
 //! - `ungrouped` makes a lone node look like a group of one, and tells several what to add.
 //! - `events` merges the members' `streams`, `report` serves health, status and metrics, and `dashboard` a page.
@@ -15,6 +16,7 @@ mod changes;
 mod config;
 mod dashboard;
 mod events;
+mod forwarding;
 mod front;
 mod ledger;
 mod members;
@@ -59,6 +61,10 @@ pub async fn run(config: Config, stopping: CancellationToken) -> io::Result<()> 
         tasks.spawn(monitor::run(gateway.clone(), member));
         tasks.spawn(monitor::follow_branches(gateway.clone(), member));
         tasks.spawn(streams::follow(gateway.clone(), member));
+        if group.count() > 1 {
+            tasks.spawn(forwarding::carry_commits(group.clone(), member));
+            tasks.spawn(forwarding::tell_of_stalls(group.clone(), member));
+        }
     }
     // Otherwise the first calls would take members that have yet to be asked for dead.
     _ = timeout(group.patience, group.until(View::has_heard_all)).await;

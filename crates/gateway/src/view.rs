@@ -184,6 +184,10 @@ impl View {
         self.place_of(id).is_none_or(|at| !self.all[at].is_up()).then_some((id, followers))
     }
 
+    pub fn has_known_leader(&self) -> bool {
+        self.log_id.is_some()
+    }
+
     pub fn is_leader(&self, member: usize) -> bool {
         self.leader.is_some_and(|leader| leader.member == member)
     }

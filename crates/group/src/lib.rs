@@ -53,7 +53,7 @@ pub use bytes::Bytes;
 pub use disk::{DamagedLog, StoredLog};
 pub use fitness::Fitness;
 pub use level::Level;
-pub use member::Member;
+pub use member::{Excerpt, Member};
 pub use message::MAX_MESSAGE_BYTES;
 pub use recovery::ResumeError;
 pub use status::{GroupRole, GroupStatus, GroupTrouble, LeftOut, MemberStatus};

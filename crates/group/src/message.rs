@@ -279,7 +279,10 @@ fn read_raft(reader: &mut Reader<'_>) -> Result<RaftMessage, WireError> {
 }
 
 /// Reads the entries that follow `index`.
-fn read_entries(reader: &mut Reader<'_>, mut index: u64) -> Result<Vec<Entry>, WireError> {
+pub(crate) fn read_entries(
+    reader: &mut Reader<'_>,
+    mut index: u64,
+) -> Result<Vec<Entry>, WireError> {
     reader.list(1 << 20, |reader| {
         index = index.checked_add(1).ok_or(WireError::Invalid("index"))?;
         read_entry(reader, index)

@@ -70,8 +70,8 @@ pub fn describe(name: &str) -> Option<(Access, Class)> {
         "exportancestor" => (Access::Operator, Class::Exact),
         "importpackage" => (Access::Operator, Class::Change),
         "getgroupinfo" => (Access::Read, Class::Plain),
-        "claimlead" => (Access::Routing, Class::Local),
-        "resumegroup" => (Access::Operator, Class::Local),
+        "claimlead" | "notestall" => (Access::Routing, Class::Local),
+        "resumegroup" | "exportlog" | "importlog" => (Access::Operator, Class::Local),
         // Wallets cannot do without its prices, so it needs no leader.
         "getmempoolinfo" => (Access::Public, Class::Plain),
         "getrawmempool" => (Access::Public, Class::Exact),

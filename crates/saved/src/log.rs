@@ -38,6 +38,16 @@ pub trait Log {
         false
     }
 
+    /// For how long this member has known of no leader.
+    fn time_without_leader(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Whether a router has just said that nobody can commit, and that this member has every commit.
+    fn misses_nothing(&self) -> bool {
+        false
+    }
+
     /// Whether the group's level says that no member of d8508d99 can follow this log. It stays so.
     fn has_fourth_format(&self) -> bool {
         true

@@ -9,9 +9,9 @@ from itertools import count
 from ferro import FAUCET_ADDRESS, GENESIS, RpcError, Tx, coin
 
 # The other methods that the read-only role may not call.
-ONLY_READS = {"listarmed", "listpackages", "exportancestor"}
-FORGOTTEN_AT_A_RESTART = {"rememberparent", "claimlead", "setnetworkactive", "assumeready", "addnode", "disconnectnode", "stop"}
-NEEDS_A_GROUP = {"resumegroup"}
+ONLY_READS = {"listarmed", "listpackages", "exportancestor", "exportlog"}
+FORGOTTEN_AT_A_RESTART = {"rememberparent", "claimlead", "notestall", "setnetworkactive", "assumeready", "addnode", "disconnectnode", "stop"}
+NEEDS_A_GROUP = {"resumegroup", "importlog"}
 
 
 class Refused(Exception):

@@ -39,6 +39,8 @@ pub(super) struct Leadership {
     pub is_untold: bool,
     /// When it last knew of a leader.
     pub led_at: Moment,
+    /// Until when a router's word holds that the group has [stalled](Member::note_stall).
+    pub stalled_until: Moment,
     /// It leads, and all of its log was applied when it began to judge.
     is_judging: bool,
     has_judged: bool,
@@ -60,6 +62,7 @@ impl Leadership {
             known: (0, None),
             is_untold: false,
             led_at: now,
+            stalled_until: Moment::START,
             is_judging: false,
             has_judged: false,
             has_named_group: false,

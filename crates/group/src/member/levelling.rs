@@ -16,7 +16,12 @@ impl Member {
         let Some(theirs) = self.sessions.get(from).map(|other| other.levels.of_group) else {
             return;
         };
-        let level = theirs.max(self.sessions.level_of_all(self.now)).min(self.sessions.readable);
+        self.raise_level(
+            theirs.max(self.sessions.level_of_all(self.now)).min(self.sessions.readable),
+        );
+    }
+
+    pub(super) fn raise_level(&mut self, level: Level) {
         if level > self.level() {
             tracing::info!(level = level.0, "every member has been upgraded");
             self.raft.mut_store().header.level = level;

@@ -2,6 +2,7 @@
 
 mod applying;
 mod doubting;
+mod forwarding;
 mod leading;
 mod lending;
 mod levelling;
@@ -32,6 +33,7 @@ use crate::sessions::{Sessions, raft_id};
 use crate::writer::Writer;
 use crate::{Applied, Fitness, LogLimits, Output, Settings, StoredLog};
 use doubting::Doubt;
+pub use forwarding::Excerpt;
 use leading::Leadership;
 use returning::Return;
 

@@ -1,6 +1,7 @@
 //! Members under a seeded simulation of faults, with a checker.
 
 mod faults;
+mod forwarding;
 mod lineage;
 mod machine;
 mod reading;

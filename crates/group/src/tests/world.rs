@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::machine::{Machine, Process, State, entry};
-use crate::{Bytes, Divergence, Event, LogLimits, Member, Output};
+use crate::{Bytes, Divergence, Event, Excerpt, LogLimits, Member, Output};
 
 pub const STEP: Duration = Duration::from_millis(5);
 
@@ -24,6 +24,8 @@ pub struct World {
     /// Messages from the first to the second take this much longer, and later ones may overtake them.
     pub delays: BTreeMap<(usize, usize), Duration>,
     pub loss: f64,
+    /// Whether a router forwards commits between some two members at each step.
+    pub has_router: bool,
     /// Who has voted or acknowledged in the last step.
     pub promisers: Vec<(usize, Promise)>,
     /// What the first member to apply each index was given.
@@ -61,6 +63,7 @@ impl World {
             cuts: BTreeSet::new(),
             delays: BTreeMap::new(),
             loss: 0.0,
+            has_router: false,
             promisers: Vec::new(),
             chosen: Vec::new(),
             truth: State::default(),
@@ -118,6 +121,15 @@ impl World {
         }
     }
 
+    /// A router carries the next commits from one member to another, whatever lies between them.
+    pub fn forward(&mut self, from: usize, to: usize) {
+        let [from, behind] = [from, to].map(|at| self.machines[at].member());
+        let excerpt = from.zip(behind).and_then(|(from, behind)| from.excerpt(behind.committed()));
+        if let Some(excerpt) = excerpt.filter(|_| self.machines[to].paused_until <= self.now) {
+            self.member(to).take_excerpt(&Excerpt::decode(&excerpt.encode()).unwrap());
+        }
+    }
+
     pub fn run_for(&mut self, span: Duration) {
         let end = self.now + span;
         while self.now < end {
@@ -138,6 +150,10 @@ impl World {
     pub fn step(&mut self) {
         self.now += STEP;
         self.promisers.clear();
+        if self.has_router {
+            let [from, to] = [(); 2].map(|()| self.random.random_range(0..self.machines.len()));
+            self.forward(from, to);
+        }
         (0..self.machines.len()).for_each(|at| self.run_machine(at));
         while let Some(letter) = self.mail.first_entry().filter(|letter| letter.key().0 <= self.now)
         {

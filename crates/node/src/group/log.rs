@@ -1,5 +1,7 @@
 //! The group's log, as the saved packages see it.
 
+use std::time::Duration;
+
 use ferro_group::{Level, Restraint};
 use ferro_saved::Log;
 use ferro_wire::NodeId;
@@ -37,6 +39,14 @@ impl Log for Group {
 
     fn lacks_block(&self) -> bool {
         self.member.lacks_block()
+    }
+
+    fn time_without_leader(&self) -> Duration {
+        self.member.time_without_leader()
+    }
+
+    fn misses_nothing(&self) -> bool {
+        self.member.misses_nothing()
     }
 
     fn has_fourth_format(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The group's place in the node. A lone node has none, and answers for itself.
 
-use ferro_group::{Fitness, GroupStatus, LeftOut, ResumeError};
+use ferro_group::{Excerpt, Fitness, GroupStatus, LeftOut, ResumeError};
 use ferro_relay::CloseReason;
 use ferro_saved::Saved;
 use ferro_wire::{LinkId, Message, Moment};
@@ -23,6 +23,11 @@ impl Node {
     /// The highest index of its group's log that it knows to be committed. A lone node numbers its own records.
     pub fn committed(&self) -> u64 {
         self.group.as_ref().map_or(self.saved.highest_index(), |group| group.member.committed())
+    }
+
+    /// The next commits after `index`, for a member that is cut off.
+    pub fn excerpt(&self, index: u64) -> Option<Excerpt> {
+        self.group.as_ref()?.member.excerpt(index)
     }
 
     /// A member that may have commits which this node's group has lost.

@@ -60,6 +60,8 @@ pub(crate) struct Climb {
     behind_at_height: Option<u32>,
     /// The highest rung on which a parked ladder may [start without a leader](super::consent).
     pub opening: Option<u8>,
+    /// The highest rung with which it may [outbid a rival without a leader](super::leaderless).
+    pub quoted: Option<u8>,
     /// Whether builders have ever held a rung of it. From then on a refusal calls for a climb.
     was_held: bool,
     /// Since when this follower has waited for its leader to let it go to the top.
@@ -85,6 +87,7 @@ impl Climb {
             is_held_regardless: false,
             acceptable_on: None,
             opening: None,
+            quoted: None,
             was_held: false,
             pressed_since: None,
             trust: Trust::default(),

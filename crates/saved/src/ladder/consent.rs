@@ -3,6 +3,7 @@
 //! A rung that any member shows is the group's for good, so a group would pay the highest bid of all its pools. But
 //! a pool may be late for a block or for gossip, or keep what the builders have dropped. So only the leader's pool or a
 //! builder's is a reason to climb. Any other member asks only for what blocks, builders and the deadline call for.
+//! Without a leader it shows more only for its deadline, or [for a rival](super::leaderless).
 
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ impl Consent {
         climb.pressed_since = is_pressing.then(|| climb.pressed_since.unwrap_or(cx.clock.now));
         if climb.pressed_since.is_some_and(|at| !is_follower || at + LEADERS_TIME <= cx.clock.now) {
             highest = wanted;
+        } else if let Some(quoted) = climb.quoted.take().filter(|_| !has_leader) {
+            highest = highest.max(quoted.into());
         } else if let Some(opening) = climb.opening.filter(|_| has_tip && !has_leader) {
             // A rescue needs no leader, and a ladder's first rung is no climb.
             return Self { to_show: chosen.min(highest.max(opening.into())), to_ask: None };

@@ -70,16 +70,20 @@ impl Doubts {
             for_gossip: now < since + FOR_GOSSIP,
             for_a_payment,
             for_a_grant: for_a_payment && has_room && log.is_some(),
+            unled_for: log.filter(|log| log.leader().is_none()).map(|_| now - since),
             for_the_leader: is_follower && now < since + FOR_THE_LEADER,
         };
         let hearing = Hearing { record, receipts, builder_count, fellows, patience };
-        if let Heard::PutOff(plea) = hearing.heed(climb, &mut self.payments, cx) {
-            let answers = has_room.then(|| (receipts.clone(), builder_count));
-            let tip_height = cx.tip_height();
-            let doubt = Doubt { rung, since, payable_since, plea, answers, tip_height };
-            self.conflicts += doubt.conflicts();
-            self.by_slot.insert(slot, doubt);
-        }
+        let (plea, since) = match hearing.heed(climb, &mut self.payments, cx) {
+            Heard::All => return,
+            Heard::PutOff(plea) => (plea, since),
+            Heard::Yielded => (None, now),
+        };
+        let answers = has_room.then(|| (receipts.clone(), builder_count));
+        let doubt =
+            Doubt { rung, since, payable_since, plea, answers, tip_height: cx.tip_height() };
+        self.conflicts += doubt.conflicts();
+        self.by_slot.insert(slot, doubt);
     }
 
     /// Heeds the answers that were kept. Returns whether that must be done again soon.

@@ -6,7 +6,7 @@
 //!
 //! [`fellows`] keeps the ladders of one node from outbidding each other, [`doubts`] from doing so for a transaction
 //! that the node has yet to see, and [`payments`] from each paying for one rival. [`consent`] says how far a group lets
-//! one member go, and [`trust`] what an old ladder may outbid after a loss.
+//! one member go, [`leaderless`] when it goes further by itself, and [`trust`] what an old ladder may outbid after a loss.
 
 mod awaited;
 pub(super) mod base;
@@ -16,6 +16,7 @@ pub(super) mod consent;
 mod doubts;
 pub(super) mod fellows;
 pub(super) mod goal;
+mod leaderless;
 mod outcome;
 pub(super) mod payments;
 pub(super) mod prospects;

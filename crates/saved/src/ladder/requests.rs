@@ -1,6 +1,7 @@
 //! Reads the builders' refusals of a rung as requests for a higher one.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ferro_delivery::Receipts;
 use ferro_pool::Refusal;
@@ -8,6 +9,7 @@ use ferro_pool::Refusal;
 use super::awaited::Awaited;
 use super::climb::Climb;
 use super::fellows::Fellows;
+use super::leaderless::{self, Ruling};
 use super::payments::{Payments, Plea};
 use super::prospects::{is_for_the_floor, rivals_in};
 use super::rule::pays_for_side_members;
@@ -33,6 +35,8 @@ pub(super) struct Patience {
     pub for_the_leader: bool,
     /// Meanwhile a climb over a rival is only pleaded for, and binds the ladder to nothing.
     pub for_a_grant: bool,
+    /// For how long the rung has been refused, if there is no leader to plead with.
+    pub unled_for: Option<Duration>,
 }
 
 /// What is left to do after a [`Hearing`].
@@ -40,6 +44,8 @@ pub(super) enum Heard {
     All,
     /// Its patience may have put a climb off.
     PutOff(Option<Plea>),
+    /// It [yields](Ruling::Yield) to a rival, and its patience begins anew.
+    Yielded,
 }
 
 /// The rung that one builder would take.
@@ -86,6 +92,9 @@ impl Hearing<'_> {
             }
         }
         climb.note_receipts(record, receipts, behind, cx);
+        if let Some(heard) = self.heed_without_leader(&requests, climb, payments, cx) {
+            return heard;
+        }
         let asked = requests.iter().map(|request| request.rung).collect();
         let heard = if is_put_off { Heard::PutOff(None) } else { Heard::All };
         let Some(rung) = climb.called_for(asked, self.builder_count) else { return heard };
@@ -100,6 +109,37 @@ impl Hearing<'_> {
         climb.note_request(rung, requests.iter().any(|it| it.rung == rung && it.is_copy));
         payments.note(record, rivals, now);
         heard
+    }
+
+    /// `None` unless this member has no leader, and most builders quote a higher rung for rivals.
+    fn heed_without_leader(
+        &self,
+        requests: &[Request<'_>],
+        climb: &mut Climb,
+        payments: &mut Payments,
+        cx: &Context<'_>,
+    ) -> Option<Heard> {
+        let (record, refused_for, log) =
+            (self.record, self.patience.unled_for?, cx.log.as_deref()?);
+        let quotes = requests.iter().map(|it| (it.rung, rivals_in(it.refusal, record)));
+        let mut quotes = Vec::from_iter(quotes.filter(|(_, rivals)| !rivals.is_empty()));
+        quotes.sort_unstable_by_key(|(rung, _)| std::cmp::Reverse(*rung));
+        // The courier leaves this node out.
+        let others = self.builder_count.saturating_sub(cx.is_builder.into());
+        let rung = quotes.get(others / 2).map(|(rung, _)| *rung)?;
+        let rivals = BTreeSet::from_iter(quotes.into_iter().flat_map(|(_, rivals)| rivals));
+        let (rivals, waits) = (Vec::from_iter(rivals), (refused_for, self.patience.for_gossip));
+        Some(match leaderless::rule((record, &rivals), waits, log, cx) {
+            Ruling::Yield => Heard::Yielded,
+            Ruling::Wait => Heard::PutOff(None),
+            Ruling::Outbid => {
+                climb.note_request(rung, false);
+                climb.quoted = Some(rung);
+                payments.note(record, rivals, cx.clock.now);
+                // It is heard again until that rung is shown.
+                Heard::PutOff(None)
+            }
+        })
     }
 
     /// The refusals for fee. None matters once the goal has confirmed, and no floor does if the goal pays its own way.

@@ -8,6 +8,7 @@ from ferro import Tx, coin
 from groups import Group, fee_at, info, is_success, outcome, role, rungs_of, state
 from harness import happens, need, promise, spawn, wait
 from operators import arm_state, timed_close
+from providers import Client
 from releases import last_release
 from verdicts import case
 
@@ -23,6 +24,7 @@ def upgrade_with_open_slots_and_ladders(is_leader_first):
         group = Group().__enter__()
     try:
         gateway, builder, members = group.gateway, group.builder, group.settled()
+        wallet = Client(gateway, "user:password")
         ladders, acknowledged, states, refused, is_over = [], [], [], [], threading.Event()
 
         def call():
@@ -30,25 +32,25 @@ def upgrade_with_open_slots_and_ladders(is_leader_first):
                 tx, close = Tx([coin(n)], 2_000), timed_close(1, n, 8)
                 reply = outcome(lambda tx=tx: gateway.submitpackage([tx.hex], None, None, "invoice"))
                 acknowledged.append(tx) if is_success(reply) else refused.append(reply)
-                reply = outcome(lambda n=n, close=close: arm_state(gateway, 1, n, close))
+                reply = outcome(lambda n=n, close=close: arm_state(wallet, 1, n, close))
                 states.append(close) if reply == "success" else refused.append(reply)
 
         def open_ladder_and_slot(n):
             ladders.append(rungs := rungs_of(coin(10 + n)))
             promise(is_success(gateway.submitladder([], hexes(rungs), 100)), "a ladder was refused")
-            promise(arm_state(gateway, 20 + n, 1, close := timed_close(20 + n, 1, 2 + n)) == "success", "a close was refused")
+            promise(arm_state(wallet, 20 + n, 1, close := timed_close(20 + n, 1, 2 + n)) == "success", "a close was refused")
             return close
 
-        wallet = spawn(call)
+        caller = spawn(call)
         for n, member in enumerate(members if is_leader_first else reversed(members)):
             close = open_ladder_and_slot(n)
             upgrade(member, 1 + n)
             group.block()
             promise(happens(lambda close=close: builder.holds(close[1]), 15), f"no close fired with {n + 1} members upgraded")
-            promise(outcome(lambda n=n: arm_state(gateway, 20 + n, 2, timed_close(20 + n, 2, 50))) != "success", "a slot went on after its close")
+            promise(outcome(lambda n=n: arm_state(wallet, 20 + n, 2, timed_close(20 + n, 2, 50))) != "success", "a slot went on after its close")
             is_raised = ["every member has been upgraded" in it.log() for it in members]
             promise(is_raised == [n == 2] * 3, f"with {n + 1} members upgraded, the level has risen at {is_raised}")
-        is_over.set(), wallet.join()
+        is_over.set(), caller.join()
         need(len(acknowledged) > 30, f"only {len(acknowledged)} calls were made")
         promise(not refused, f"{len(refused)} calls failed, such as {refused[:1]}")
         promise(all(gateway.getpackagestatus(tx.txid)["label"] == "invoice" for tx in acknowledged), "a label was lost")
@@ -82,6 +84,7 @@ def upgraded_group_names_a_member_of_the_last_release_and_goes_on():
         wait(lambda: (info(leader)["trouble"] or {}).get("reason") == "group-outdated", "the leader to name it")
         promise(is_success(group.gateway.submitpackage([Tx([coin(1)], 2_000).hex])), "the others do not go on")
         promise(role(old) == "recovering", f"the old member is {role(old)}")
-        promise("earlier release" in str(group.gateway.health()), "the gateway does not name the cause")
+        promise(state(group.gateway, Tx([coin(1)], 2_000)) == "pooled", "the gateway reads nothing")
+        promise(happens(lambda: "earlier release" in str(group.gateway.health()), 5), "the gateway does not name the cause")
         old.stop(), old.again()
         group.is_well()

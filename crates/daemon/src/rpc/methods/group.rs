@@ -1,6 +1,6 @@
 //! Where a node stands in its group.
 
-use ferro_node::{Call, GroupRole, GroupStatus, Node, Reply};
+use ferro_node::{Call, Excerpt, GroupRole, GroupStatus, Node, Reply};
 use ferro_rpc::auth::{Access, Role};
 use ferro_rpc::info::{GroupInfo, MemberInfo, MemberRole, NodeInfo, Trouble};
 use ferro_rpc::tls::Certificate;
@@ -8,7 +8,7 @@ use ferro_rpc::tls::Certificate;
 use crate::rpc::NodeIdentity;
 use crate::rpc::error::Code;
 use crate::rpc::health::{INCOMPLETE, saving_troubles, warnings};
-use crate::rpc::method::Method;
+use crate::rpc::method::{Kind, Method, Param};
 use crate::rpc::plan::{Answer, Plan, unexpected};
 use crate::rpc::status;
 
@@ -43,6 +43,42 @@ pub(super) const METHODS: &[Method] = &[
         params: &[],
         result: "null, whether or not it will.",
         plan: |_| Ok(Plan::call(Call::ClaimLead, |_| Answer::of(()))),
+    },
+    Method {
+        name: "exportlog",
+        about: "For gateways: gives the next commits.",
+        params: &[Param::required("after", Kind::Number, "another member's `committed`")],
+        result: "What `importlog` takes, or null if it has none.",
+        plan: |args| {
+            let after = args.required("after")?;
+            Ok(Plan::task(move |backend| async move {
+                let excerpt = backend.node.read(move |node| node.excerpt(after)).await?;
+                Answer::of(excerpt.map(|excerpt| faster_hex::hex_string(&excerpt.encode())))
+            }))
+        },
+    },
+    Method {
+        name: "importlog",
+        about: "For gateways: brings those to a member without a leader.",
+        params: &[Param::required("excerpt", Kind::Text, "a result of `exportlog`")],
+        result: "null, whether or not it takes them.",
+        plan: |args| {
+            let bytes = faster_hex::hex_decode_vec(args.required::<String>("excerpt")?.as_bytes());
+            let excerpt = bytes.ok().and_then(|bytes| Excerpt::decode(&bytes).ok());
+            let excerpt = excerpt.ok_or_else(|| {
+                Code::InvalidParameter.because("That is no result of `exportlog`")
+            })?;
+            Ok(Plan::call(Call::TakeExcerpt(Box::new(excerpt)), |_| Answer::of(())))
+        },
+    },
+    Method {
+        name: "notestall",
+        about: "For gateways: says that no majority can commit.",
+        params: &[Param::required("committed", Kind::Number, "the last commit that it knows of")],
+        result: "null.",
+        plan: |args| {
+            Ok(Plan::call(Call::NoteStall(args.required("committed")?), |_| Answer::of(())))
+        },
     },
     Method {
         name: "resumegroup",

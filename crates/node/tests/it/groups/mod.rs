@@ -7,6 +7,7 @@ mod firings;
 mod forming;
 mod lagging;
 mod late_calls;
+mod leaderless;
 mod leaps;
 mod resuming;
 mod returns;
