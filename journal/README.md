@@ -81,6 +81,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | Entry | What was decided |
 |---|---|
 | [A group has one level](group-level.md) | It rises once all members are heard to read the next, and never falls. |
+| [What a member does without a leader](without-a-leader.md) | A gateway brings it the commits. It outbids a rival by most builders' quotes, and yields to its wallet's key. |
 | [One log](one-log.md) | A group shares one Raft log. Every start is suspect, and five members need more than three do to forget a dead run's promises. |
 | [Entries](entries.md) | An entry is a call's effects. The leader pools a package as it proposes it, and whatever is not in the log is parked. |
 | [The router](router.md) | A gateway finds the leader, parks what has no verdict, and never lets a retry take effect twice. |

@@ -110,7 +110,7 @@ A review of 5c6418f6 listed failures that were never traced, notes that stood in
 | a restore completes only a lone node | fixed | [It completes members too](bugs/restore-completes-no-group.md). |
 | two old members vouch for each other | fixed | [Empty disks, and those known to be old, no longer do](bugs/two-bad-disks-vouch-for-each-other.md). Two unknown old disks of five still can while the only sound copy is down, which looks like a power cut. |
 | a resumed memory snapshot | fixed | [A leap of the clock with broken links counts as a start](bugs/resumed-snapshot-skips-recovery.md). No machine was really resumed. One whose clock is set right only later stays a limit. |
-| cut-off-member-pays-an-ended-ladder | no cure | It cannot tell itself from a sole survivor, which must meet its deadlines. Only read. |
+| cut-off-member-pays-an-ended-ladder | no cure | It cannot tell itself from a sole survivor, which must meet its deadlines. That was only read, and [wrong where a gateway reaches it](without-a-leader.md). |
 | resumegroup-denies-commits | fixed | [Unknown txids are -28](bugs/resumegroup-denies-commits.md), and that test passes. |
 | restart-with-one-down-stops-a-group | no cure | A disk cannot show that it is no old copy, and only the silent member may know. Only read. |
 | armed-record-ends-before-its-parent | no bug | `funding` says that the missing parent spends that output, so a buried rival spend rules the parent out. The node has only the parent's txid, and cannot check that. Only read. |

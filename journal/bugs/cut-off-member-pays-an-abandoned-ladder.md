@@ -1,15 +1,11 @@
 # cut-off-member-pays-an-abandoned-ladder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on groups
-- **Cases:** `a_member_that_is_cut_off_pays_no_abandoned_ladder`, `cut_off_member_pays_no_ended_ladder`
-- **Tests:** none
-
-## Known issue
-
-A member that is cut off from its group pays the top rung of a ladder that was abandoned meanwhile.
+- **Cases:** `cut_off_member_pays_no_ended_ladder`
+- **Tests:** `a_member_that_is_cut_off_follows_the_commits_that_a_router_brings`, `a_member_that_is_cut_off_applies_what_a_router_brings_even_if_it_led_or_has_restarted`, `a_router_beside_random_cuts_and_restarts_loses_no_commit`, `a_member_that_is_cut_off_pays_no_abandoned_ladder`
 
 ## How it showed
 
@@ -17,8 +13,13 @@ One member cannot reach the other two, and all three hear the builder. A ladder 
 
 ## Cause
 
-The member cannot tell itself from a sole survivor (saved/src/ladder/consent.rs). That is by reading. That holds only if nothing gets through. Here the builders reach both sides, and so does the gateway. Have the gateway park an abandonment at every member, as it parks a package, and have builders pass on the leader's signed note of an ending. f7429a71 does it too.
+The member could not tell itself from a sole survivor. The gateway reached both sides, and passed nothing between them.
 
-## Left to try
+## Fix
 
-The gateway forwards committed calls to members that are behind. It stays a limit only where no gateway reaches that member.
+Any gateway [brings a member without a leader the entries](../without-a-leader.md) that another has committed. So it has abandonments, bumps and resubmissions in their order, whoever made them.
+
+## Cost
+
+Two more methods, for which the gateway needs the members' `rpc.auth`. A member that no such gateway reaches still pays, as does one that has fallen over 64 MiB behind or that the group was resumed without.
+With no news it has the same messages as a sole survivor, which must meet the deadline. The abandonment's reply names it.

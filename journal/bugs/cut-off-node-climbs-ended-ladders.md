@@ -59,4 +59,4 @@ The gateway cannot help by withholding its answer: it already gives -20 for the 
 ## Fix
 
 The gateway's own replication, which all of the above describes, is gone. Several nodes behind a gateway are now [a group](../../docs/replication.md).
-A member without a leader climbs nothing but the top rung for its deadline, and an abandonment's reply names it: `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`.
+A member without a leader climbs only for its deadline [or a rival](../without-a-leader.md), and an abandonment's reply names it: `a_member_that_has_missed_an_ending_climbs_nothing_while_it_cannot_hear_of_it`.

@@ -1,15 +1,11 @@
 # incomplete-group-hangs-after-a-restart
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang
 - **Found by:** a model's test of kills and power cuts during a restore
 - **Cases:** `incomplete_group_gets_a_leader_after_a_restart`
-- **Tests:** none
-
-## Known issue
-
-If every member of a group is incomplete, and all restart before the restore has ended, the group can stay without a leader for good. Back up a member, empty all the data directories, and restore both files.
+- **Tests:** `a_group_whose_members_are_all_incomplete_outlasts_a_restart`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ A kill or a power cut of all three, after the first 5 MB of the restore itself, 
 
 ## Cause
 
-By reading: a member that starts with the mark sets what it has applied back to 0 (`join_group`, called in `crates/saved/src/lib.rs`), although it has lost nothing since the mark was set. Once the log has dropped its first entries, only a refill can mend that, and here every member needs one. Each shows `committed: 53` and `applied: 0`, and the elected one stays a `candidate`.
+A member that started with the mark set what it has applied back to 0 (`join_group`, called in `crates/saved/src/lib.rs`), although it has lost nothing since the mark was set. Once the log has dropped its first entries, only a refill can mend that, and here every member needs one. Each shows `committed: 53` and `applied: 0`, and the elected one stays a `candidate`.
+
+## Fix
+
+A member counts from the start once for each loss: if its store has just been salvaged, or has not been written since the mark was set. One that loses records as it runs writes that it has applied nothing.
+
+## Cost
+
+None. If every member loses records at once, and the log has dropped its first entries, they still have nobody to refill them, and the group is recovered from its backups.

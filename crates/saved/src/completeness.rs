@@ -30,6 +30,12 @@ pub enum Loss {
 }
 
 impl Incomplete {
+    /// Whether a store at `position` may be just as the loss has left it. A member's first write after that counts its
+    /// entries from the start, and the mark may last much longer. A loss that was found while it ran has no position.
+    pub(super) fn is_new(self, position: u64) -> bool {
+        self.position >= position || (self.loss, self.position) == (Loss::Damaged, 0)
+    }
+
     /// Whether this record was saved before the loss.
     pub(super) fn doubts(self, Serial(serial): Serial) -> bool {
         serial < self.position

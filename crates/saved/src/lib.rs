@@ -207,7 +207,8 @@ impl Saved {
             let store = &mut reconciler.records.store;
             let is_salvaged = StartupIndex::is_salvage_mark(store)?;
             watcher.join_group(store.get(APPLIED_KEY)?.is_none(), store)?;
-            store.join_group(!is_salvaged && reconciler.incomplete.is_none())?;
+            let is_new_loss = |mark: Incomplete| mark.is_new(store.reader().position());
+            store.join_group(!is_salvaged && !reconciler.incomplete.is_some_and(is_new_loss))?;
             is_salvaged.then(|| store.delete_later(SALVAGE_MARK.0));
         } else {
             loader::leave_group(&mut reconciler, chain)?;

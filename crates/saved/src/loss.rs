@@ -17,6 +17,7 @@ impl Saved {
     /// Writes each of these keys again from memory, or else deletes it.
     pub fn write_again(&mut self, keys: &BTreeSet<u64>, chain: &dyn ChainView) -> LostRecords {
         let records = &mut self.reconciler.records;
+        records.store.has_gaps = true;
         for key in keys {
             if records.store.unwritten(*key).is_none() {
                 records.store.delete_later(*key);

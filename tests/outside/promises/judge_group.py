@@ -4,6 +4,7 @@ from judge_calls import OPEN, Replies
 from judge_pools import TEN_SECONDS
 
 SETTLING_S = 2  # A climb that was committed just before may still be on its way.
+ALONE_S = 8  # A member has been without a leader for 10 s before it outbids a rival.
 NOTICING_S = 5  # For an election, or for a gateway to miss its members.
 
 
@@ -43,8 +44,13 @@ def judge_parked(history: History, report: Report, replies: Replies, line: dict)
                          f"members {line['parked']} had parked {members[-1]}, and builder {builder} did not have it within 10 s", line, once=members[-1])
 
 
+def has_had_a_leader(history: History, n: int, start: float, end: float) -> bool:
+    """Whether it may have had one: a majority has run, and it could talk to another member."""
+    return not lacks_a_majority(history, start, end) and any(history.timeline.ever("talks", (n, it), start, end) for it in history.backends if it != n)
+
+
 def judge_climbs(history: History, report: Report) -> None:
-    """A member that can have no leader climbs no ladder, except to the top."""
+    """A member that can have no leader climbs no ladder, except to the top, or for a rival once 10 s have passed."""
     first_seen: dict[tuple[int, str], tuple[dict, str]] = {}
     for line in history.of["status"]:
         for row in line["rows"] if line["n"] in history.backends else ():
@@ -58,6 +64,10 @@ def judge_climbs(history: History, report: Report) -> None:
                 first_seen[line["n"], row["id"]] = line, row["txs"][-1]
                 continue
             rungs = calls[0].rungs
+            has_rival = any(set(history.world.rivals(txid)) - set(rungs) for txid in history.world.lineage(rungs))
+            if has_rival and not has_had_a_leader(history, line["n"], line["u"] - ALONE_S, line["u"]):
+                first_seen[line["n"], row["id"]] = line, row["txs"][-1]
+                continue
             report.judge("no-leader-no-climb", row["txs"][-1] in (*rungs[: rungs.index(shown) + 1], rungs[-1]), "climbed",
                          f"member {line['n']} raised the ladder of {row['id']}, with no majority in reach", before, line, once=row["id"])
 

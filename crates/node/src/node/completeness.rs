@@ -27,7 +27,7 @@ impl Node {
         let needs_start = self.group.is_some() || keys.iter().any(Saved::is_watchers);
         let lost = self.saved.write_again(&keys.into_iter().collect(), &self.chain);
         if needs_start {
-            // The others have those records, and a member that starts with the mark is sent them all.
+            // The others have those records, and a member that starts after a loss is sent them all.
             self.outputs.push_back(Output::Restart);
         } else {
             self.saved.write_off(lost, mark);

@@ -62,6 +62,8 @@ pub(crate) struct Store {
     applied: u64,
     applied_on_disk: u64,
     pub applied_era: u64,
+    /// Whether records have been lost since the start, so that the next one must be given every entry again.
+    pub has_gaps: bool,
     is_member: bool,
 }
 
@@ -96,6 +98,7 @@ impl Store {
             applied: 0,
             applied_on_disk: 0,
             applied_era: 0,
+            has_gaps: false,
             is_member: false,
         }
     }
@@ -289,7 +292,8 @@ impl Store {
     }
 
     fn write_checkpoint(&mut self, now: Moment) {
-        let words = [self.applied].into_iter().chain(Some(self.applied_era).filter(|era| *era > 0));
+        let applied = if self.has_gaps { 0 } else { self.applied };
+        let words = [applied].into_iter().chain(Some(self.applied_era).filter(|era| *era > 0));
         let mark = (APPLIED_KEY, words.flat_map(u64::to_le_bytes).collect());
         let puts = self.puts.iter().map(|(key, bytes)| (*key, bytes.clone())).chain([mark]);
         self.write_background(puts.collect(), self.deletions.iter().copied().collect(), now);

@@ -62,6 +62,21 @@ def a_member_that_is_cut_off_pays_no_abandoned_ladder(is_trigger: bool) -> str |
 
 
 @reporting_case
+def a_member_that_is_cut_off_outbids_no_bump(is_trigger: bool) -> str | None:
+    """The bump goes straight to the leader. The trigger is that the gateway is cut off with the member."""
+    with Group() as group:
+        *others, away = group.settled()
+        rungs = ladder_that_all_have(group, deadline=50)
+        group.cut(away, others), group.cut(group.gateway, others, is_trigger)
+        time.sleep(11)
+        group.leader_first(others)[0].accept(bump := Tx([coin(1)], 2_500, outputs=2))
+        wait(lambda: group.builder.holds(bump), "the bump")
+        if happens(lambda: fee_at(group.builder, rungs), 10):
+            return f"the wallet's bump of 2,500 sat was outbid with {fee_at(group.builder, rungs):,}"
+    return None
+
+
+@reporting_case
 def a_member_that_missed_the_upgrade_goes_on_when_it_returns(is_trigger: bool) -> str | None:
     """The trigger is that the old member is down while the other two are upgraded."""
     with last_release():

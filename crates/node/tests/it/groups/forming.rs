@@ -47,3 +47,29 @@ fn a_loss_from_before_the_group_lasts_until_it_is_accepted() {
         group.call(MEMBERS[0], Call::MarkComplete);
     }
 }
+
+#[test]
+fn a_group_whose_members_are_all_incomplete_outlasts_a_restart() {
+    for loss in [ferro_node::Loss::Missing, ferro_node::Loss::Damaged] {
+        let mut group = Group { rig: Rig::new(network(1, MEMBERS.len(), 1_000_000, true), 17) };
+        group.rig.delay = Duration::from_millis(1);
+        group.run_ms(15_000);
+        group.mine(Vec::new());
+        for host in MEMBERS {
+            group.call(host, package(&spend(Utxo::genesis(10 + host as u32), 1_000)));
+            group.rig.stop(host);
+            group.rig.hosts[host].saved.reader().set_loss(Some(loss));
+            let settings = &mut group.rig.hosts[host].settings.group;
+            (settings.members, settings.limits.compaction_entries) =
+                (MEMBERS.map(contact).into(), 1);
+        }
+        for coin in [1, 2] {
+            MEMBERS.into_iter().for_each(|host| group.rig.start(host));
+            group.run_ms(15_000);
+            assert!(group.submit(&spend(Utxo::genesis(coin), 1_000)), "{loss:?} {coin}");
+            group.run_ms(5_000);
+            assert!(MEMBERS.iter().all(|host| group.rig.node(*host).incomplete().is_some()));
+            MEMBERS.into_iter().for_each(|host| group.rig.stop(host));
+        }
+    }
+}
