@@ -65,10 +65,10 @@ def judge_climbs(history: History, report: Report) -> None:
                 continue
             rungs = calls[0].rungs
             has_rival = any(set(history.world.rivals(txid)) - set(rungs) for txid in history.world.lineage(rungs))
-            if has_rival and not has_had_a_leader(history, line["n"], line["u"] - ALONE_S, line["u"]):
-                first_seen[line["n"], row["id"]] = line, row["txs"][-1]
-                continue
-            report.judge("no-leader-no-climb", row["txs"][-1] in (*rungs[: rungs.index(shown) + 1], rungs[-1]), "climbed",
+            may_outbid = has_rival and not has_had_a_leader(history, line["n"], line["u"] - ALONE_S, line["u"])
+            if may_outbid:
+                first_seen[line["n"], row["id"]] = before, row["txs"][-1]
+            report.judge("no-leader-no-climb", may_outbid or row["txs"][-1] in (*rungs[: rungs.index(shown) + 1], rungs[-1]), "climbed",
                          f"member {line['n']} raised the ladder of {row['id']}, with no majority in reach", before, line, once=row["id"])
 
 

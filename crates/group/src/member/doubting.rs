@@ -108,8 +108,9 @@ impl Member {
     /// The node has a new tip, and the state has yet to act on it.
     pub fn handle_block(&mut self) {
         self.handle_news();
+        let may_have_missed = self.has_lost_group() && !self.misses_nothing();
         // Blocks in a row must not keep a sole survivor waiting for ever.
-        if self.now >= self.doubt.listens_until + AFTER_BLOCK && self.has_lost_group() {
+        if self.now >= self.doubt.listens_until + AFTER_BLOCK && may_have_missed {
             self.doubt.listens_until = self.now + AFTER_BLOCK;
         }
     }

@@ -84,14 +84,17 @@ impl Member {
 
     /// Takes a router's word that no majority can commit now, and that it knows of no commit after `index`.
     pub fn note_stall(&mut self, index: u64) {
-        if self.committed() >= index {
-            self.leadership.stalled_until = self.now + STALL_HOLDS;
+        if self.state.applied >= index {
+            let stalled = &mut self.leadership.stalled;
+            let since = if stalled.contains(&self.now) { stalled.start } else { self.now };
+            *stalled = since..self.now + STALL_HOLDS;
         }
     }
 
-    /// Whether a router has just said that this member is missing nothing.
+    /// Whether a router keeps saying that this member is missing nothing. The first words may have waited out a pause or a cut.
     pub fn misses_nothing(&self) -> bool {
-        self.now < self.leadership.stalled_until
+        let stalled = &self.leadership.stalled;
+        (stalled.start + STALL_HOLDS..stalled.end).contains(&self.now)
     }
 
     /// For how long it has known of no leader.

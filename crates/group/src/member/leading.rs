@@ -1,5 +1,6 @@
 //! Standing, leading, and handing over to a better judge.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ferro_wire::{Moment, NodeId};
@@ -39,8 +40,8 @@ pub(super) struct Leadership {
     pub is_untold: bool,
     /// When it last knew of a leader.
     pub led_at: Moment,
-    /// Until when a router's word holds that the group has [stalled](Member::note_stall).
-    pub stalled_until: Moment,
+    /// While a router has said, without a gap, that the group has [stalled](Member::note_stall).
+    pub stalled: Range<Moment>,
     /// It leads, and all of its log was applied when it began to judge.
     is_judging: bool,
     has_judged: bool,
@@ -62,7 +63,7 @@ impl Leadership {
             known: (0, None),
             is_untold: false,
             led_at: now,
-            stalled_until: Moment::START,
+            stalled: Moment::START..Moment::START,
             is_judging: false,
             has_judged: false,
             has_named_group: false,

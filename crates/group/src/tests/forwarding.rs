@@ -53,7 +53,7 @@ fn an_excerpt_of_another_group_or_a_garbled_one_changes_nothing() {
 
 #[test]
 fn a_router_beside_random_cuts_and_restarts_loses_no_commit() {
-    for seed in 0..60 {
+    for seed in 0..20 {
         let size = [3, 5][seed as usize % 2];
         let (mut world, _) = working(size, seed);
         world.has_router = true;

@@ -112,7 +112,7 @@ fn a_rival_with_the_wallets_key_is_outbid_only_if_a_router_knows_of_no_call_that
     scene.send_rival(1, 2_500);
     scene.route_for_ms(20_000, Some(committed + 1));
     assert_eq!(scene.shown(), None);
-    scene.route_for_ms(3_000, Some(committed));
+    scene.route_for_ms(4_000, Some(committed));
     assert_eq!(scene.shown(), Some(2));
 }
 
@@ -142,5 +142,18 @@ fn a_member_that_is_cut_off_follows_the_commits_that_a_router_brings() {
         (0..3).for_each(|_| scene.group.mine(Vec::new()));
         scene.group.run_ms(5_000);
         assert_eq!(scene.shown(), Some(if is_sent_again { 7 } else { 0 }));
+    }
+}
+
+#[test]
+fn a_sole_survivor_waits_for_nobody_at_its_deadline_once_a_router_keeps_saying_that_it_misses_nothing()
+ {
+    for (told_ms, rung) in [(200, 0), (2_000, 7)] {
+        let mut scene = Scene::new(5);
+        scene.kill_the_others();
+        let committed = scene.group.rig.node(scene.roles[2]).committed();
+        scene.route_for_ms(told_ms, Some(committed));
+        scene.group.mine(Vec::new());
+        assert_eq!(scene.shown(), Some(rung));
     }
 }
