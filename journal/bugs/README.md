@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-808 of 923 are fixed, and 10 are physical limits.
+811 of 923 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -18,9 +18,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
 - A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
-- A member that is cut off from its group pays the top rung of a ladder that was abandoned meanwhile. ([Details](cut-off-member-pays-an-abandoned-ladder.md))
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
-- A group without a leader does not outbid a ladder's rival until the deadline, so a cheap rival can confirm. ([Details](leaderless-ladder-loses-to-a-cheap-rival.md))
 - At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
 - A restore can revive a disarmed record that was backed up before it was given its `funding`. ([Details](restore-revives-a-record-from-before-its-funding.md))
 - A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
@@ -53,7 +51,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If a sector of `chain/` that holds a ladder's coin cannot be read, the whole node can stand still for half a minute. Run a group, whose other members go on. ([Details](bad-sector-stalls-the-main-loop.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
-- If every member of a group is incomplete, and all restart before the restore has ended, the group can stay without a leader for good. Back up a member, empty all the data directories, and restore both files. ([Details](incomplete-group-hangs-after-a-restart.md))
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
@@ -67,7 +64,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
-- A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, or 2 s after a start. ([Details](leaderless-group-waits-at-its-deadline.md))
+- A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, unless a gateway sees that the others have stopped. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
@@ -342,7 +339,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [courier-jams-a-slow-uplink](courier-jams-a-slow-uplink.md) | 1 | broken promise | fixed |
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | fixed |
 | [cut-brings-an-armed-deadline-forward](cut-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
-| [cut-off-member-pays-an-abandoned-ladder](cut-off-member-pays-an-abandoned-ladder.md) | 1 | broken promise | **open** |
+| [cut-off-member-pays-an-abandoned-ladder](cut-off-member-pays-an-abandoned-ladder.md) | 1 | broken promise | fixed |
 | [damage-sends-what-had-ended](damage-sends-what-had-ended.md) | 1 | broken promise | **open** |
 | [deadline-falls-within-a-parents-delay](deadline-falls-within-a-parents-delay.md) | 1 | broken promise | fixed |
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | fixed |
@@ -371,7 +368,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [late-follower-raises-a-ladder](late-follower-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [later-backup-leaves-a-superseded-payment-live](later-backup-leaves-a-superseded-payment-live.md) | 1 | broken promise | fixed |
 | [ldk-example-loses-packages](ldk-example-loses-packages.md) | 1 | broken promise | fixed |
-| [leaderless-ladder-loses-to-a-cheap-rival](leaderless-ladder-loses-to-a-cheap-rival.md) | 1 | broken promise | **open** |
+| [leaderless-ladder-loses-to-a-cheap-rival](leaderless-ladder-loses-to-a-cheap-rival.md) | 1 | broken promise | fixed |
 | [leaderless-member-raises-a-parked-ladder](leaderless-member-raises-a-parked-ladder.md) | 1 | broken promise | fixed |
 | [leaders-ladder-outbids-a-followers-parked-bump](leaders-ladder-outbids-a-followers-parked-bump.md) | 1 | broken promise | fixed |
 | [local-pin-silences-a-builders-own-package](local-pin-silences-a-builders-own-package.md) | 1 | broken promise | fixed |
@@ -609,7 +606,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [former-leader-keeps-a-call-parked](former-leader-keeps-a-call-parked.md) | 2 | crash or hang | fixed |
 | [gateway-that-loses-only-the-leader-stops](gateway-that-loses-only-the-leader-stops.md) | 2 | crash or hang | fixed |
 | [group-without-logs-gets-no-leader](group-without-logs-gets-no-leader.md) | 2 | crash or hang | **open** |
-| [incomplete-group-hangs-after-a-restart](incomplete-group-hangs-after-a-restart.md) | 2 | crash or hang | **open** |
+| [incomplete-group-hangs-after-a-restart](incomplete-group-hangs-after-a-restart.md) | 2 | crash or hang | fixed |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
 | [leader-floods-a-member-with-one-append](leader-floods-a-member-with-one-append.md) | 2 | crash or hang | fixed |
 | [longest-log-on-a-full-disk-stops-the-group](longest-log-on-a-full-disk-stops-the-group.md) | 2 | crash or hang | fixed |

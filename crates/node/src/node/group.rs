@@ -1,6 +1,6 @@
 //! The group's place in the node. A lone node has none, and answers for itself.
 
-use ferro_group::{Excerpt, Fitness, GroupStatus, LeftOut, ResumeError};
+use ferro_group::{Excerpt, Fitness, GroupStatus, LeftOut, Member, ResumeError};
 use ferro_relay::CloseReason;
 use ferro_saved::Saved;
 use ferro_wire::{LinkId, Message, Moment};
@@ -104,6 +104,14 @@ impl Node {
         } else {
             self.reply(id, Reply::Saved(SavedReply::NotLeader));
         }
+    }
+
+    /// Takes a router's word, which means nothing to a lone node.
+    pub(super) fn tell_member(&mut self, id: CallId, tell: impl FnOnce(&mut Member)) {
+        if let Some(group) = &mut self.group {
+            tell(&mut group.member);
+        }
+        self.reply(id, Reply::Done);
     }
 
     pub(super) fn resume_group(&mut self) -> Result<(), ResumeError> {

@@ -28,6 +28,7 @@ def incomplete_group_gets_a_leader_after_a_restart(is_trigger: bool) -> str | No
             need(all(it.get("result", {}).get("package_msg") == "success" for it in replies), "a package was refused")
         if not is_trigger:
             done(packages(gateway, "restore", file))
+            [member.markcomplete() for member in members]
             wait(lambda: is_healthy(gateway), "the group to be complete")
 
         [member.stop() for member in members]
