@@ -70,10 +70,15 @@ Only a record in memory is kept at the builders, and only then does a ladder hea
 - **Keeping every ladder that can climb** has no bound: a tower may fire a million. They get a room twelve times as large instead.
 - **Letting forgeries skip their turn** in the rotation would have the disk read at 256 large records a second. The turns are still shared, so junk lengthens the lap of an owner that is beyond its share.
 
+## The random test
+
+`calls_that_reach_no_pool_change_nothing_for_another_account` plays each history twice, with Mallory's calls and without. Its first seed found that a doubted pin still changed an answer. The pin counted for nothing, but it made the node ask the pool with room, which then met Alice's own ladder. Now a rival that cannot count does not raise that question. 240 seeds then agreed, and CI plays eight.
+
 ## What is left
 
+- **CPU is shared**, and [a flood still delays others](bugs/accounts-flood-delays-anothers-rescue.md).
 - **A member that has never led knows no allowances.** It holds ended records only to the node's quota, at the cost of the largest owners. As leader it trims at the account's first call, and refuses nothing for what it is about to trim.
 - **A record does not say who paid its fee.** An account that copies others' pooled transactions is credited with their fees, at most for four quotas a block. Crediting only what a call adds to the pool would charge every wallet that uses two providers.
 - **Remainders and reorganizations are never refused.** A bump that leaves a remainder is therefore taken to free nothing.
 - **An account's call reads all its own rivals**, up to its quota. A cap would leave a beaten record wanted.
-- **A full disk's reserve has no owners.** Any account's bumps can use it up.
+- **A full disk's reserve has no owners.** Any account's bumps, or its slots' next states, can use it up.

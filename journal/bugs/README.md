@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-811 of 923 are fixed, and 10 are physical limits.
+811 of 924 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -23,6 +23,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A restore can revive a disarmed record that was backed up before it was given its `funding`. ([Details](restore-revives-a-record-from-before-its-funding.md))
 - A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
 - Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
+- On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
 - A builder can have an honest relay shut out by its peers for ten minutes, with one invalid block. A peer that has the relay in `peers.addnode` takes it back. ([Details](oversized-transaction-shuts-out-a-relay.md))
@@ -410,6 +411,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [stale-group-log-undoes-abandonments](stale-group-log-undoes-abandonments.md) | 2 | lost data | fixed |
 | [two-bad-disks-vouch-for-each-other](two-bad-disks-vouch-for-each-other.md) | 2 | lost data | fixed |
 | [accounts-bumps-fill-the-nodes-quota](accounts-bumps-fill-the-nodes-quota.md) | 2 | security | fixed |
+| [accounts-flood-delays-anothers-rescue](accounts-flood-delays-anothers-rescue.md) | 2 | security | **open** |
 | [branch-without-its-first-block-keeps-a-node-unready](branch-without-its-first-block-keeps-a-node-unready.md) | 2 | security, broken promise | **open** |
 | [builder-floods-a-builder](builder-floods-a-builder.md) | 2 | security | fixed |
 | [calls-without-a-turn-hold-up-a-rescue](calls-without-a-turn-hold-up-a-rescue.md) | 2 | security, broken promise | fixed |
