@@ -41,6 +41,8 @@ A node keeps only 64 superseded records of a channel. Two answers depended on th
 | Take every ladder that 64 others outdo for a repeat | That wallet's honest bumps would end nothing. |
 | **It must be acceptable on its first rung, and ends no dearer ladder** | An old ladder's first rung was outbid long ago, and a new bump's seldom is. |
 
+The first version looked only at successors with the same coins, and among 256 that did not outdo it, only if a rival had a dearer top. With two records kept, the random test found a ladder that outbid its own package within 13 histories. It now looks under the coins of its top rung, and every ladder beside 256 superseded records is in doubt.
+
 ## The check
 
 `a_repeat_changes_only_what_it_says_anew` plays 200 histories on a lone node and a leader, with restarts, elections, blocks and a tiny quota. It has no model. Each repeat, with any of its parents and options, is held to what a wallet could see just before it.
@@ -48,5 +50,7 @@ A node keeps only 64 superseded records of a channel. Two answers depended on th
 The node's model met such calls in 7 of 400 histories. It now joins two records where both are certain, and otherwise lets the next listing say.
 
 ## What is left
+
+A superseded ladder that the quota for ended records has had forgotten is a new call, so the random test does not repeat those.
 
 After a loss, a call that lists fewer members than a record in the backup stays apart from that record when it is restored.

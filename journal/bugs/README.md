@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-811 of 924 are fixed, and 10 are physical limits.
+815 of 924 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -42,7 +42,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro-status` counts penalties that the node has lost, and the plugin cannot arm them again. ([Details](plugin-status-counts-lost-penalties.md))
 - `ferro-status` hides the builders' refusal of a close's child once Core Lightning has sent both again. ([Details](plugin-status-hides-a-pinned-child.md))
 - The Electrum server's `/health?private` is 200 while its account's quota is full. ([Details](private-health-ignores-its-accounts-quota.md))
-- After a reorganization of three or more full blocks, `conflicted` can lack its rival and give the wrong height. ([Details](reorganization-of-full-blocks-hides-the-rival.md))
 - If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
 - Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
@@ -82,7 +81,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If a leader changes or a write fails during `abandonpackage`, `listarmed` can go on listing that record for a while. Go by its status. ([Details](abandoned-arming-stays-listed.md))
 - One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
 - If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
-- In a slow group, two bumps in one batch can leave the label and deadline from before the batch. ([Details](batch-in-a-slow-group-keeps-an-old-label.md))
 - With `--config` or `--dir`, a command ignores `--auth` and acts as the operator. To act for an account, name the server by `--url`. ([Details](command-ignores-its-auth.md))
 - The dashboard cuts off long labels, names no account, and can put a search's result off the screen. ([Details](dashboard-hides-what-it-found.md))
 - `listatrisk` can give a `feerate` of null. ([Details](dormant-record-is-listed-without-a-feerate.md))
@@ -97,9 +95,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After a clock was fast, two backups of one store can be refused as disputed. ([Details](two-backups-of-one-store-are-disputed.md))
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
-- A package that bumps a ladder without a label loses its deadline. ([Details](bump-drops-an-unlabelled-ladders-deadline.md))
 - An accounts' file that changes several times a second is not applied until it rests. ([Details](busy-accounts-file-is-never-applied.md))
-- After exactly 64 bumps, one with a new fee coin can lose its label and deadline. ([Details](busy-channel-loses-its-label.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
 - An accounts' file that becomes empty shuts every account out, with no warning. ([Details](emptied-accounts-file-shuts-out-everyone.md))
@@ -548,7 +544,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [refused-payment-is-denied](refused-payment-is-denied.md) | 2 | wrong answer | fixed |
 | [relay-ignores-how-far-ahead-the-builders-are](relay-ignores-how-far-ahead-the-builders-are.md) | 2 | wrong answer | fixed |
 | [remainder-takes-its-ancestor-s-receipt](remainder-takes-its-ancestor-s-receipt.md) | 2 | wrong answer | fixed |
-| [reorganization-of-full-blocks-hides-the-rival](reorganization-of-full-blocks-hides-the-rival.md) | 2 | wrong answer | **open** |
+| [reorganization-of-full-blocks-hides-the-rival](reorganization-of-full-blocks-hides-the-rival.md) | 2 | wrong answer | fixed |
 | [repeat-outlasts-its-first-calls-end](repeat-outlasts-its-first-calls-end.md) | 2 | wrong answer | **open** |
 | [repeat-revives-a-superseded-ladder](repeat-revives-a-superseded-ladder.md) | 2 | wrong answer | fixed |
 | [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | fixed |
@@ -791,7 +787,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [authority-of-the-same-name-fails-a-sound-node](authority-of-the-same-name-fails-a-sound-node.md) | 3 | wrong answer | **open** |
 | [backup-at-a-bump-offers-the-beaten-parent](backup-at-a-bump-offers-the-beaten-parent.md) | 3 | wrong answer | fixed |
 | [backup-replaces-a-link](backup-replaces-a-link.md) | 3 | wrong answer | fixed |
-| [batch-in-a-slow-group-keeps-an-old-label](batch-in-a-slow-group-keeps-an-old-label.md) | 3 | wrong answer | **open** |
+| [batch-in-a-slow-group-keeps-an-old-label](batch-in-a-slow-group-keeps-an-old-label.md) | 3 | wrong answer | fixed |
 | [batch-is-run-twice-behind-an-unseen-package](batch-is-run-twice-behind-an-unseen-package.md) | 3 | wrong answer | fixed |
 | [builder-above-its-floor-is-not-asked](builder-above-its-floor-is-not-asked.md) | 3 | wrong answer | fixed |
 | [builder-calls-delivered-what-it-lacks](builder-calls-delivered-what-it-lacks.md) | 3 | wrong answer | fixed |
@@ -903,9 +899,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [builder-takes-a-burst-for-a-flood](builder-takes-a-burst-for-a-flood.md) | 3 | broken promise | fixed |
 | [builder-without-a-courier-offers-everything](builder-without-a-courier-offers-everything.md) | 3 | broken promise | fixed |
 | [builders-refuse-what-a-wallets-node-takes](builders-refuse-what-a-wallets-node-takes.md) | 3 | broken promise | fixed |
-| [bump-drops-an-unlabelled-ladders-deadline](bump-drops-an-unlabelled-ladders-deadline.md) | 3 | broken promise | **open** |
+| [bump-drops-an-unlabelled-ladders-deadline](bump-drops-an-unlabelled-ladders-deadline.md) | 3 | broken promise | fixed |
 | [busy-accounts-file-is-never-applied](busy-accounts-file-is-never-applied.md) | 3 | broken promise | **open** |
-| [busy-channel-loses-its-label](busy-channel-loses-its-label.md) | 3 | broken promise | **open** |
+| [busy-channel-loses-its-label](busy-channel-loses-its-label.md) | 3 | broken promise | fixed |
 | [busy-connections-keep-a-rescue-out](busy-connections-keep-a-rescue-out.md) | 3 | broken promise | fixed |
 | [busy-filler-takes-the-room-for-rungs](busy-filler-takes-the-room-for-rungs.md) | 3 | broken promise | fixed |
 | [carried-refusals-stay-incomplete](carried-refusals-stay-incomplete.md) | 3 | broken promise | **open** |

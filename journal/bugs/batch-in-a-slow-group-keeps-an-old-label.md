@@ -1,15 +1,11 @@
 # batch-in-a-slow-group-keeps-an-old-label
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `bump_in_a_slow_groups_batch_keeps_the_latest_label`
-- **Tests:** none
-
-## Known issue
-
-In a slow group, two bumps in one batch can leave the label and deadline from before the batch.
+- **Tests:** `a_bump_keeps_what_the_latest_record_of_its_line_has_said`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ One batch at a gateway bumps a payment with a new label and deadline, and then b
 
 ## Cause
 
-The gateway parks the calls. A parked bump ends nothing, so the next finds both earlier records, and takes the memo with the nearer deadline (saved/src/calls/bequest.rs). The leader then adopts that copy. Only read. One cure: inherit from the latest of a line of bumps, or again at the adoption.
+The gateway parks the calls, and a parked bump ends nothing. So the next found both earlier records, and took the memo with the nearer deadline.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A bump inherits only from the latest of a line of bumps.
+
+## Cost
+
+None.

@@ -1,15 +1,11 @@
 # bump-drops-an-unlabelled-ladders-deadline
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on repeated calls
 - **Cases:** `a_bump_keeps_the_deadline_of_a_ladder_without_a_label`
-- **Tests:** none
-
-## Known issue
-
-A package that bumps a ladder without a label loses its deadline.
+- **Tests:** `a_bump_keeps_what_the_latest_record_of_its_line_has_said`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A package that bumps a ladder keeps its deadline only if the ladder had a label.
 
 ## Cause
 
-`saved/src/calls/bequest.rs` skips a record that has no memo, and a ladder's deadline is not in its memo. Proven by the control.
+A bump skipped a record that has no memo, and a ladder's deadline is not in its memo. An armed ladder was skipped in the same way.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A ladder counts with or without a memo. The label comes from the most urgent record that has one.
+
+## Cost
+
+Such a bump can now miss its deadline, and so fail `ferro status`.

@@ -1,15 +1,11 @@
 # busy-channel-loses-its-label
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on records at the limits
 - **Cases:** `bump_with_a_new_coin_keeps_the_label_of_a_busy_channel`
-- **Tests:** none
-
-## Known issue
-
-After exactly 64 bumps, one with a new fee coin can lose its label and deadline.
+- **Tests:** `a_bump_keeps_what_the_latest_record_of_its_line_has_said`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A close with a label and a deadline is bumped 64 times, and then once with a sec
 
 ## Cause
 
-`rivals_of` takes the first 64 spenders of a coin before it leaves out the ended ones (saved/src/calls/bequest.rs), and a busy channel keeps 64 ended ones. So it depends on where the open one is filed. That is by reading. One cure: filter first.
+A bump took the first 64 spenders of a coin before it left out the ended ones, and a busy channel keeps 64 of those. Another account's records counted too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+It picks its owner's open records first, and reads the latest.
+
+## Cost
+
+A bump walks all the entries under its coins, as the search for what it ends already did.

@@ -1,15 +1,11 @@
 # reorganization-of-full-blocks-hides-the-rival
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on records at the limits
 - **Cases:** `a_conflict_in_a_reorganization_of_full_blocks_comes_with_its_rival_and_height`
-- **Tests:** none
-
-## Known issue
-
-After a reorganization of three or more full blocks, `conflicted` can lack its rival and give the wrong height.
+- **Tests:** `a_conflict_has_its_rival_and_height_although_its_block_is_not_kept`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ Two blocks give way to three full ones, and the first of those, at height 2, has
 
 ## Cause
 
-By reading, and the threshold fits: the last two full blocks are always right. saved/src/scanner.rs drops the oldest connected blocks beyond `MAX_CONNECTED_TXS` (500,000), in the same call that added them, so before any record is reconciled. saved/src/reconciler/mod.rs then finds no spender, and falls back on the tip. The block is still held by `unread`. Note its rivals in `rivals` while reading it, as is done for `Unread::Stored`, and let `lacks_rivals` wait for that. f7429a71 does it too.
+The node keeps the latest 500,000 transactions of the blocks that have joined. It dropped the older ones in the same step that added them, so before any record was reconciled. f7429a71 does it too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+A block that is dropped before it has been read leaves its conflicts behind, as one that is read from the disk does. Reconciliations wait for that.
+
+## Cost
+
+After such a reorganization, records wait until those blocks have been read. Their conflicts may take 64 MiB.

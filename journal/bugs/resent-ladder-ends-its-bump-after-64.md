@@ -21,4 +21,4 @@ A ladder that the cap would have forgotten, had it been sent before, [must be ac
 
 ## Cost
 
-After 64 bumps with nothing confirmed, a new ladder whose top is no higher than theirs must outbid the shown rung with its first. Lowering the top then takes an abandonment.
+After 64 bumps with nothing confirmed, a new ladder whose top is no higher than theirs must outbid the shown rung with its first, and after 256 any new ladder must. Lowering the top then takes an abandonment.

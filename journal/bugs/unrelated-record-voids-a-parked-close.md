@@ -21,4 +21,4 @@ By reading, and it fits the rate. In saved/src/calls/survey.rs, `note_contested`
 
 ## Left to try
 
-No cure has been built. The idea under Cause is untried.
+[The cure is built](../hints.md): a rival is read before it voids a call, and a unit test with tags of four bits shows that. The case has yet to confirm it. With the debug build on four cores it parked under 2,000 of its 60,000 closes in time, and so proved nothing. Play it with a release build.

@@ -155,6 +155,11 @@ impl Context<'_> {
         txs.iter().all(|tx| self.pool.contains(&tx.txid()))
     }
 
+    /// Whether a transaction is pooled or confirmed.
+    pub(super) fn knows(&self, tx: &Tx) -> bool {
+        self.pool.known_member(tx, self.chain).is_some()
+    }
+
     /// A transaction that is pooled, or in a block that the disk keeps the tip from.
     pub(super) fn tx_above_tip(&self, txid: &Txid) -> Option<Tx> {
         let skimmed = || self.chain.ahead()?.confirmed_tx(txid, self.tip_height() + 1);

@@ -6,6 +6,8 @@ use ferro_pool::OrderedTable;
 use ferro_pool::blockers::Subject;
 use smallvec::SmallVec;
 
+use super::cramped::Room;
+
 /// The half of a word that holds the number of a slot. The other is a keyed hash of a subject.
 const SLOT_BITS: u64 = u32::MAX as u64;
 
@@ -93,6 +95,6 @@ impl SubjectIndex {
 
     /// The upper half of a word.
     pub(super) fn tag(&self, subject: Subject) -> u64 {
-        self.hasher.hash(&subject) & !SLOT_BITS
+        self.hasher.hash(&subject) & !(u64::MAX >> Room::now().tag_bits)
     }
 }

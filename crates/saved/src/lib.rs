@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `wish`, `timeline`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `cramped`, `wish`, `timeline`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `shared` | The large undone ancestors, once for all records. |
@@ -43,6 +43,7 @@ mod chain_status;
 mod checks;
 mod completeness;
 mod context;
+mod cramped;
 mod disk;
 mod divergence;
 mod ending;

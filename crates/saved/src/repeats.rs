@@ -1,7 +1,6 @@
 //! Which calls are repeats. Such a call [ends](super::supersede) only what its first call could have ended.
 
-use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
@@ -12,9 +11,9 @@ use super::catalog::{Entry, RecordSlot};
 use super::disk::format::Serial;
 use super::limits;
 use super::reconciler::Reconciler;
-use super::record::{Record, RecordKind};
+use super::record::Record;
 use super::records::Records;
-use super::supersede::{UNBEATEN_FACTOR, beats_a_member, outside_coins};
+use super::supersede::{UNBEATEN_FACTOR, beats_a_member};
 use super::wish::Wish;
 use crate::{StorageError, Timestamp};
 
@@ -119,24 +118,26 @@ impl Records {
 
     /// `None` unless an open record of its owner double-spends it, and so much was superseded that it may be an old one.
     fn may_have_forgotten(&self, ladder: &Record) -> Result<Option<Forgotten>, StorageError> {
-        let coin = outside_coins(ladder).next().filter(|_| ladder.kind() == RecordKind::Ladder);
-        let filed = coin.into_iter().flat_map(|coin| self.catalog.candidates(Subject::Coin(coin)));
-        let own =
-            LazyCell::new(|| Entry { is_superseded: true, ..Entry::new(Serial(0), ladder, 0) });
-        let like = Vec::from_iter(
-            filed.map(|(_, it)| it).filter(|it| it.is_superseded && it.is_like(&own)),
-        );
-        let Some(before) = like.iter().map(|it| it.timestamp).min() else { return Ok(None) };
-        let kept = usize::from(own.successors_kept);
-        let is_outdone = like.iter().filter(|it| it.bid.outdoes(own.bid)).count() >= kept;
-        if !is_outdone && like.len() < UNBEATEN_FACTOR * kept {
+        // Its successors may have listed other parents, so they are sought under the coins of a rung.
+        let coins = ladder.rungs().last().into_iter().flat_map(|top| top.child.outpoints());
+        let filed = coins.flat_map(|coin| self.catalog.candidates(Subject::Coin(coin)));
+        let ended = filed.filter(|(_, it)| it.is_superseded && it.submitter == ladder.submitter);
+        let ended = Vec::from_iter(BTreeMap::from_iter(ended).into_values());
+        let kept = ended.iter().map(|it| usize::from(it.successors_kept)).min();
+        let Some(kept) = kept.filter(|kept| ended.len() >= *kept) else { return Ok(None) };
+        let own = Entry::new(Serial(0), ladder, 0);
+        let outdoes = |it: &&&Entry| match it.coins == own.coins {
+            true => it.bid.outdoes(own.bid),
+            false => it.priority >= own.priority,
+        };
+        if ended.iter().filter(outdoes).count() < kept && ended.len() < UNBEATEN_FACTOR * kept {
             return Ok(None);
         }
+        let before = ended.iter().map(|it| it.timestamp).min().unwrap_or_default();
         let top_sat = |record: &Record| record.paid_sat(record.rung_count() - 1);
         let bumps = self.bumps_of(ladder, before)?;
         let has_dearer_bump = bumps.iter().any(|bump| top_sat(bump) > top_sat(ladder));
-        let is_suspect = has_dearer_bump || is_outdone && !bumps.is_empty();
-        Ok(is_suspect.then_some(Forgotten { before, has_dearer_bump }))
+        Ok((!bumps.is_empty()).then_some(Forgotten { before, has_dearer_bump }))
     }
 
     /// Its owner's open records that double-spend a ladder, and are later than this stamp.

@@ -22,10 +22,9 @@ const TXS_PER_SLICE: usize = if cfg!(test) { 1 } else { 1_024 };
 const TXS_PER_RECORD: u64 = 16;
 /// Passing over this many settled records costs as much as one transaction.
 const SLOTS_PER_TX: u64 = 16;
-/// A node that is catching up must not keep the whole chain. Beyond this the oldest blocks go, and a
-/// conflict in one that has not been read by then counts from a later block.
-const MAX_CONNECTED_TXS: usize = 500_000;
-/// The same bound for the conflicts that are kept from blocks on the disk.
+/// A node that is catching up must not keep the whole chain. Beyond this the oldest blocks go, and leave only their conflicts.
+const MAX_CONNECTED_TXS: usize = if cfg!(test) { 500 } else { 500_000 };
+/// The same bound for the conflicts that are kept from those, and from blocks on the disk.
 const MAX_RIVAL_BYTES: usize = 64 << 20;
 
 /// What is asked of a block.
@@ -83,6 +82,8 @@ enum Unread {
     Undone(Arc<dyn UndoneTxs>),
     /// A connected block that is on the disk, with its height.
     Stored(u32, Arc<dyn UndoneTxs>),
+    /// One that is no longer kept in memory once it has been read, with its height.
+    Dropped(u32, Arc<dyn BlockContents>),
     /// A connected block, for which the catalog is read.
     ByRecords(Arc<dyn BlockContents>),
 }
@@ -125,9 +126,15 @@ impl BlockScanner {
         }
         while self.connected_txs > MAX_CONNECTED_TXS
             && self.connected.len() > 1
-            && let Some((_, oldest)) = self.connected.pop_front()
+            && let Some((height, oldest)) = self.connected.pop_front()
         {
             self.connected_txs -= oldest.txs().len();
+            let is_oldest = |it: &&mut Reading| matches!(&it.block, Unread::Connected(block) | Unread::ByRecords(block) if Arc::ptr_eq(block, &oldest));
+            if let Some(reading) =
+                self.unread.iter_mut().find(is_oldest).filter(|_| !records.catalog.is_empty())
+            {
+                *reading = Reading { block: Unread::Dropped(height, oldest), position: 0 };
+            }
         }
     }
 
@@ -137,12 +144,21 @@ impl BlockScanner {
         let (catalog, mut room) = (&records.catalog, TXS_PER_SLICE);
         while let Some(Reading { block, position }) = self.unread.front_mut().filter(|_| room > 0) {
             let len = match block {
-                Unread::Connected(block) => block.txs().len(),
+                Unread::Connected(block) | Unread::Dropped(_, block) => block.txs().len(),
                 Unread::Undone(block) | Unread::Stored(_, block) => block.tx_count() as usize,
                 Unread::ByRecords(_) => catalog.slot_count(),
             };
             let slice = *position..len.min(*position + room);
             (room, *position) = (room - slice.len(), slice.end);
+            let mut find_with_rivals = |txs: &[Tx], height: u32| {
+                for (coin, tx) in rivals_among(txs, catalog) {
+                    if self.rival_bytes < MAX_RIVAL_BYTES {
+                        self.rival_bytes += tx.allocated_bytes();
+                        self.rivals.insert(coin, (height, tx.clone()));
+                    }
+                }
+                find(txs, false, catalog, &mut wake);
+            };
             match block {
                 Unread::Connected(block) => find(&block.txs()[slice], false, catalog, &mut wake),
                 Unread::Undone(block) => {
@@ -151,14 +167,9 @@ impl BlockScanner {
                 }
                 Unread::Stored(height, block) => {
                     let txs = block.read(slice.start as u32..slice.end as u32);
-                    for (coin, tx) in rivals_among(&txs, catalog) {
-                        if self.rival_bytes < MAX_RIVAL_BYTES {
-                            self.rival_bytes += tx.allocated_bytes();
-                            self.rivals.insert(coin, (*height, tx.clone()));
-                        }
-                    }
-                    find(&txs, false, catalog, &mut wake);
+                    find_with_rivals(&txs, *height);
                 }
+                Unread::Dropped(height, block) => find_with_rivals(&block.txs()[slice], *height),
                 Unread::ByRecords(block) => {
                     let open = catalog.range(slice).filter(|found| may_lose_coins(found.1));
                     open.for_each(|(slot, _)| find_record(&**block, slot, records, &mut wake));
@@ -174,9 +185,11 @@ impl BlockScanner {
         !self.unread.is_empty()
     }
 
-    /// Whether a reconciliation now could not say what has conflicted a record, because that is still on the disk.
+    /// Whether a reconciliation now could not say what has conflicted a record, because that has yet to be read.
     pub(super) fn lacks_rivals(&self) -> bool {
-        self.unread.iter().any(|unread| matches!(unread.block, Unread::Stored(..)))
+        self.unread
+            .iter()
+            .any(|unread| matches!(unread.block, Unread::Stored(..) | Unread::Dropped(..)))
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -278,12 +291,11 @@ fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(Re
     catalog.find_all(txids, |slot, entry| wake_if_open(slot, entry, !is_undone));
 }
 
-/// Those of `txs` that spend a record's coin and are in no record, each with that coin.
+/// Those of `txs` that spend a coin of a record which does not have them, each with that coin.
 fn rivals_among<'a>(txs: &'a [Tx], catalog: &Catalog) -> impl Iterator<Item = (OutPoint, &'a Tx)> {
-    let is_known = |subject| catalog.candidates(subject).next().is_some();
     let spends = txs.iter().flat_map(|tx| tx.outpoints().map(move |coin| (coin, tx)));
-    spends.filter(move |(coin, tx)| {
-        is_known(Subject::Coin(*coin)) && !is_known(Subject::Tx(tx.txid()))
+    spends.filter(|(coin, tx)| {
+        !catalog.likely_double_spenders(tx.txid(), [*coin].into_iter()).is_empty()
     })
 }
 

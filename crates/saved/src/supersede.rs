@@ -14,7 +14,8 @@ use std::collections::BTreeSet;
 use ferro_chain::{OutPoint, Tx, Txid};
 
 use super::ancestors::parents;
-use super::record::{MAX_RUNGS, Record};
+use super::cramped::Room;
+use super::record::Record;
 
 /// About what the superseded records with the same outside coins may take, without their witnesses.
 /// Stops a loop of bumps, which no quota refuses, from filling the disk.
@@ -81,6 +82,13 @@ pub(super) fn supersedes(
 pub(super) fn beats_a_member(later: &Record, earlier: &Record) -> bool {
     let spends = Spends::of(later);
     earlier.submitted_txs().any(|tx| spends.covers(tx) && later.find(&tx.txid()).is_none())
+}
+
+/// Whether `record` spends a coin of `tx`, and does not have that transaction.
+pub(super) fn double_spends(record: &Record, tx: &Tx) -> bool {
+    let coins = BTreeSet::from_iter(tx.outpoints());
+    record.find(&tx.txid()).is_none()
+        && record.all_txs().flat_map(Tx::outpoints).any(|coin| coins.contains(&coin))
 }
 
 /// How much more `later` pays than this rung of `earlier`, if nothing but its fee and the order of their calls
@@ -170,7 +178,7 @@ pub(super) fn outside_coins(record: &Record) -> impl Iterator<Item = OutPoint> {
 pub(super) fn successors_kept(record: &Record) -> u8 {
     // Nodes may hold different witnesses, and must forget the same records.
     let bytes: u64 = dearest(record).map(|tx| u64::from((tx.weight() - tx.size()) / 3)).sum();
-    (KEPT_BYTES / bytes.max(1)).clamp(2, MAX_RUNGS as u64) as u8
+    (KEPT_BYTES / bytes.max(1)).clamp(2, Room::now().bumps_kept.into()) as u8
 }
 
 /// The same in any order, and on every node.

@@ -1,6 +1,7 @@
 //! What a bump keeps of the memos of the records, saved or still armed, that it carries on.
 
 use std::cell::LazyCell;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -13,9 +14,9 @@ use crate::records::Records;
 use crate::supersede::beats_a_member;
 use crate::{Claim, Deadline, Memo};
 
-/// In a loop of bumps with fresh coins, each would otherwise go through all before it.
-const MAX_SEEN_RIVALS: usize = 64;
-const MAX_READ_RIVALS: usize = 4;
+/// In a loop of bumps with fresh coins, each would otherwise read all before it. The latest have what the others said.
+const MAX_READ_RIVALS: usize = 64;
+const MAX_RIVALS: usize = 4;
 
 /// Gives a call the label and the deadline that it does not say anew, from the most urgent record that it carries on.
 /// If it shows a slot's state, it also takes that slot and sequence.
@@ -35,10 +36,18 @@ pub(super) fn inherit_memo(
     let (earlier, armed) =
         (earlier.into_iter(), armed.into_iter().filter(|it| takes_stake(record, it)));
     let coins = LazyCell::new(|| record.submitted_txs().flat_map(Tx::outpoints).collect());
-    let earlier = earlier.filter(|old| old.memo.is_some() && carries_on((record, &coins), old));
-    let memos = earlier.chain(armed).map(|old| (old.due_height(cx), old.label()));
-    let (height, label) =
-        memos.min_by_key(|(height, _)| height.unwrap_or(u32::MAX)).unwrap_or_default();
+    let has_said = |old: &Record| old.memo.is_some() || old.kind() == RecordKind::Ladder;
+    let earlier =
+        Vec::from_iter(earlier.filter(|old| has_said(old) && carries_on((record, &coins), old)));
+    // A bump that is parked, or that adds a coin, has not ended the record that it has inherited from.
+    let is_latest = |old: &&Arc<Record>| {
+        !earlier.iter().any(|it| it.timestamp > old.timestamp && beats_a_member(it, old))
+    };
+    let latest = earlier.iter().filter(is_latest).cloned().chain(armed);
+    let mut memos = Vec::from_iter(latest.map(|old| (old.due_height(cx), old.label())));
+    memos.sort_by_key(|(height, _)| height.unwrap_or(u32::MAX));
+    let height = memos.first().and_then(|(height, _)| *height);
+    let label = memos.into_iter().find_map(|(_, label)| label);
     let deadline = height.filter(|_| record.kind() != RecordKind::Ladder).map(Deadline::Height);
     let kept = Memo { label, deadline, claim, fee_sat: None };
     if kept != Memo::default() {
@@ -46,17 +55,15 @@ pub(super) fn inherit_memo(
     }
 }
 
-/// Some of its account's open records that a call double-spends.
+/// The latest of its account's open records that a call double-spends.
 pub(super) fn rivals_of(record: &Record, records: &Records) -> Vec<Arc<Record>> {
     let coins = record.package(0).flat_map(Tx::outpoints);
-    let found = coins.flat_map(|coin| spenders(coin, &records.catalog).take(MAX_SEEN_RIVALS));
-    let open =
-        found.filter(|(_, it)| it.is_wanted() && it.is_open() && it.submitter == record.submitter);
-    let slots = BTreeSet::from_iter(open.map(|(slot, _)| slot)).into_iter().take(MAX_READ_RIVALS);
-    slots
-        .filter_map(|slot| records.get(slot).ok())
-        .filter(|old| beats_a_member(record, old))
-        .collect()
+    let found = coins.flat_map(|coin| spenders(coin, &records.catalog));
+    let open = found.filter(|(_, it)| it.is_open() && it.submitter == record.submitter);
+    let slots = BTreeSet::from_iter(open.map(|(slot, it)| (Reverse(it.timestamp), slot)));
+    let read =
+        slots.into_iter().take(MAX_READ_RIVALS).filter_map(|(_, slot)| records.get(slot).ok());
+    read.filter(|old| beats_a_member(record, old)).take(MAX_RIVALS).collect()
 }
 
 /// Those of an arming's transactions that spend its `funding`. The others may only pay their fees.

@@ -250,9 +250,7 @@ impl Calls {
         cx: &Context<'_>,
     ) {
         // The pool would read neither its witness nor its size.
-        if parent.vsize() > cx.pool.limits().tx_vbytes
-            || cx.pool.known_member(&parent, cx.chain).is_some()
-        {
+        if parent.vsize() > cx.pool.limits().tx_vbytes || cx.knows(&parent) {
             return;
         }
         let mut family = vec![parent.clone()];

@@ -66,15 +66,19 @@ pub(super) fn spenders(
 }
 
 /// Among these are all that `record` would supersede.
-pub(super) fn live_rivals(record: &Record, catalog: &Catalog) -> BTreeSet<RecordSlot> {
+pub(super) fn live_rivals(
+    record: &Record,
+    catalog: &Catalog,
+    cx: &Context<'_>,
+) -> BTreeSet<RecordSlot> {
     let coins = telling_coins(record, |coin| spenders(coin, catalog).take(CROWD).count());
     let coins = BTreeSet::from_iter(coins);
-    let rivals = record.package(record.rung_count() - 1).flat_map(|tx| {
-        catalog.double_spenders(tx.txid(), tx.outpoints().filter(|coin| coins.contains(coin)))
-    });
-    rivals
-        .filter(|slot| catalog[*slot].is_wanted() && catalog[*slot].submitter == record.submitter)
-        .collect()
+    let is_live = |entry: &Entry| entry.is_wanted() && entry.submitter == record.submitter;
+    let of = |tx: &Tx| {
+        let telling = tx.outpoints().filter(|coin| coins.contains(coin));
+        catalog.suspects((tx.txid(), telling), is_live, || cx.knows(tx))
+    };
+    record.package(record.rung_count() - 1).flat_map(of).collect()
 }
 
 /// As many of these records as one call may read: the open ones, and then the others, latest first.

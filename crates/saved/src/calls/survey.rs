@@ -15,7 +15,9 @@ use crate::reconciler::Reconciler;
 use crate::record::{Record, RecordKind};
 use crate::records::Records;
 use crate::remainder::Survivors;
-use crate::supersede::{beats_a_member, margin_sat, may_be_meant_for, new_bytes, supersedes};
+use crate::supersede::{
+    beats_a_member, double_spends, margin_sat, may_be_meant_for, new_bytes, supersedes,
+};
 
 /// The committed records that bear on one.
 #[derive(Debug, Default)]
@@ -118,13 +120,15 @@ impl Survey {
         let later = rivals.filter(|(_, entry)| catalog.is_committed(entry) && is_later(entry));
         // The earliest that ends it says what goes on of it.
         let later = BTreeSet::from_iter(later.map(|(slot, entry)| (entry.recency(), slot)));
-        let double_spenders = LazyCell::new(|| {
-            let of = |tx: &Tx| catalog.double_spenders(tx.txid(), tx.outpoints());
+        let suspects = LazyCell::new(|| {
+            let is_own = |entry: &Entry| entry.submitter == record.submitter && is_later(entry);
+            let of =
+                |tx: &Tx| catalog.suspects((tx.txid(), tx.outpoints()), is_own, || cx.knows(tx));
             BTreeSet::from_iter(record.submitted_txs().flat_map(of))
         });
         // A ladder can both have a transaction and double-spend it.
         let may_end = |slot: &RecordSlot| {
-            catalog[*slot].kind == RecordKind::Ladder || double_spenders.contains(slot)
+            catalog[*slot].kind == RecordKind::Ladder || suspects.contains(slot)
         };
         for (_, slot) in later.iter().filter(|(_, slot)| may_end(slot)) {
             if self.ended_by.is_none() && supersedes(&*records.get(*slot)?, record, value_sat) {
@@ -139,7 +143,25 @@ impl Survey {
                 self.ended_by = Some(heir);
             }
         }
-        let mut rivals = live_rivals(record, catalog);
+        self.find_ended(record, is_later, reconciler, cx)?;
+        let rivals = later.iter().map(|(_, slot)| *slot).filter(|it| suspects.contains(it));
+        self.note_contested(record, rivals, reconciler, cx)?;
+        self.ends.sort_unstable();
+        self.ends.dedup();
+        Ok(())
+    }
+
+    /// Looks at the wanted records that `record` may supersede.
+    fn find_ended(
+        &mut self,
+        record: &Record,
+        is_later: &dyn Fn(&Entry) -> bool,
+        reconciler: &Reconciler,
+        cx: &Context<'_>,
+    ) -> Result<(), StorageError> {
+        let (records, catalog) = (&reconciler.records, &reconciler.records.catalog);
+        let value_sat = |coin: &OutPoint| value_now(coin, reconciler, cx);
+        let mut rivals = live_rivals(record, catalog, cx);
         rivals.retain(|slot| catalog.is_committed(&catalog[*slot]));
         // Those that are left out only stay saved.
         if !record.submitter.is_named() {
@@ -147,6 +169,9 @@ impl Survey {
         }
         for slot in rivals {
             let (entry, rival) = (&catalog[slot], records.get(slot)?);
+            if !record.package(record.rung_count() - 1).any(|tx| double_spends(&rival, tx)) {
+                continue;
+            }
             let outbids =
                 |rung: u8| Some(margin_sat(record, (&rival, rung.into()), value_sat)? > 0);
             // A call must pay for what it would replace, even a repeat that ends nothing new.
@@ -175,31 +200,31 @@ impl Survey {
                 }
             }
         }
-        let rivals = later.iter().map(|(_, slot)| *slot).filter(|it| double_spenders.contains(it));
-        self.note_contested(record, rivals, reconciler, cx);
-        self.ends.sort_unstable();
-        self.ends.dedup();
         Ok(())
     }
 
-    /// Looks at the records of later calls that `record` double-spends.
+    /// Looks at those of these records of later calls that `record` double-spends.
     fn note_contested(
         &mut self,
         record: &Record,
         rivals: impl Iterator<Item = RecordSlot>,
         reconciler: &Reconciler,
         cx: &Context<'_>,
-    ) {
+    ) -> Result<(), StorageError> {
         for slot in rivals.filter(|slot| !self.spares.contains(slot)) {
             let entry = &reconciler.records.catalog[slot];
             let is_of_a_call = entry.is_wanted() && !entry.was_armed && !entry.is_remainder;
-            if is_of_a_call && entry.submitter == record.submitter {
+            if is_of_a_call
+                && let rival = reconciler.records.get(slot)?
+                && record.submitted_txs().any(|tx| double_spends(&rival, tx))
+            {
                 match is_in_doubt(entry, reconciler, cx) {
                     true => self.precedes_adopted |= record.timestamp < entry.timestamp,
                     false => self.contests_later = true,
                 }
             }
         }
+        Ok(())
     }
 
     /// A record has remainders if it is conflicted, or a conflict of it was undone. What `bump` ends of it must not go on in those.

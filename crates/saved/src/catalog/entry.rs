@@ -119,7 +119,7 @@ impl Entry {
         (self.submitter, self.wish_tag) == (wish.owner, wish.tag())
     }
 
-    pub(crate) fn is_like(&self, other: &Self) -> bool {
+    pub(super) fn is_like(&self, other: &Self) -> bool {
         let likeness = |entry: &Self| (entry.is_superseded, entry.coins, entry.submitter);
         likeness(self) == likeness(other)
     }

@@ -25,6 +25,8 @@ use super::supersede::{Bid, UNBEATEN_FACTOR, outside_coins};
 
 /// A confirmed payment is kept for no more blocks than this: nobody's deadline hangs on it.
 const PAYMENT_KEEP_BLOCKS: u32 = 24;
+/// Any number of records may share a parent, and a call or an import of each would read all the others.
+const MAX_READ_HOLDERS: usize = 64;
 const PAGE_SLOTS: usize = if cfg!(test) { 4 } else { 4_096 };
 
 /// Every record's [`Entry`].
@@ -227,8 +229,34 @@ impl Catalog {
             .filter_map(|slot| Some((slot, self.get(slot)?)))
     }
 
-    /// The records that spend any of these coins of a transaction, and do not have that transaction.
-    pub(super) fn double_spenders(
+    /// Those of the records that `picks` takes which may [double-spend](super::supersede::double_spends) these coins of a
+    /// transaction. The caller reads them to be sure. One that seems to have the transaction is left out only in a crowd,
+    /// or if it is pooled or confirmed and the transaction `is_known` to be so too.
+    pub(super) fn suspects(
+        &self,
+        (txid, coins): (Txid, impl Iterator<Item = OutPoint>),
+        picks: impl Fn(&Entry) -> bool,
+        is_known: impl FnOnce() -> bool,
+    ) -> BTreeSet<RecordSlot> {
+        let spenders = coins.flat_map(|coin| self.candidates(Subject::Coin(coin)));
+        let picked = spenders.filter(|(_, it)| it.kind != RecordKind::Abandonment && picks(it));
+        let mut slots = BTreeSet::from_iter(picked.map(|(slot, _)| slot));
+        if slots.is_empty() {
+            return slots;
+        }
+        let (is_crowd, is_known) = (slots.len() > MAX_READ_HOLDERS, LazyCell::new(is_known));
+        for (slot, holder) in self.candidates(Subject::Tx(txid)) {
+            if is_crowd
+                || matches!(holder.state, State::Pooled | State::Confirmed { .. }) && *is_known
+            {
+                slots.remove(&slot);
+            }
+        }
+        slots
+    }
+
+    /// The same without any that seem to have the transaction. It misses about one in a billion, so it only wakes records.
+    pub(super) fn likely_double_spenders(
         &self,
         txid: Txid,
         coins: impl Iterator<Item = OutPoint>,

@@ -245,9 +245,12 @@ impl Contender<'_> {
 
     /// Whether its call may succeed while the pool refuses these for their fees. A bump of a saved record must pay.
     pub fn may_leave_out(&self, txs: &[Tx]) -> bool {
-        let catalog = &self.fellows.records.catalog;
-        let is_saved =
-            |coin| catalog.candidates(Subject::Coin(coin)).any(|(_, entry)| entry.is_open());
+        let records = self.fellows.records;
+        let is_saved = |coin| {
+            let open = records.catalog.candidates(Subject::Coin(coin)).filter(|it| it.1.is_open());
+            let spends = |it: &Record| it.all_txs().flat_map(Tx::outpoints).any(|own| own == coin);
+            open.map(|(slot, _)| records.get(slot)).any(|it| it.as_deref().map_or(true, spends))
+        };
         let is_bump = self.is_first_call && txs.iter().flat_map(Tx::outpoints).any(is_saved);
         !txs.is_empty() && !is_bump
     }

@@ -219,7 +219,7 @@ pub(super) fn contestants(
     while let Some(tx) = txs.next().or_else(|| further.pop()) {
         let coins = tx.outpoints().filter(|coin| {
             !contested.contains(coin)
-                && !catalog.double_spenders(tx.txid(), [*coin].into_iter()).is_empty()
+                && !catalog.likely_double_spenders(tx.txid(), [*coin].into_iter()).is_empty()
                 && contested.insert(*coin)
         });
         let shared = parents(&tx).filter(|txid| tx.version() == 3 && seen_parents.insert(*txid));

@@ -15,12 +15,13 @@ use ferro_relay::{childless, connected_parts};
 use ferro_wire::Moment;
 
 use crate::StorageError;
-use crate::catalog::{Catalog, Entry, RecordSlot, State};
+use crate::catalog::{Entry, RecordSlot, State};
 use crate::chain_status::RungOutlook;
 use crate::context::Context;
 use crate::record::{RecordKind, Submitter};
 use crate::records::Records;
 use crate::siblings::paying_siblings;
+use crate::supersede::double_spends;
 
 /// One question reads at most this many records, and no more once it has read this many bytes.
 const MAX_READ: (usize, u64) = (256, 4 << 20);
@@ -116,7 +117,7 @@ impl Trial<'_> {
         stats.unjudged + stats.waiting + stats.conflicted > 0
             && new.any(|tx| {
                 let outside = || {
-                    let mut rivals = rivals(tx, catalog, cx);
+                    let mut rivals = rivals(tx, self.records, cx);
                     rivals.retain(|slot| {
                         may_be_held(&catalog[*slot]) && self.doubt_of(*slot).is_some()
                     });
@@ -173,7 +174,7 @@ impl Trial<'_> {
             }
             txs.retain(|tx| visited.insert(tx.txid()));
             // Another's pins must not use up the reads before the records that surely count.
-            let mut found = neighbours(&txs, catalog, cx);
+            let mut found = neighbours(&txs, self.records, cx);
             found.retain(|slot| self.doubt_of(*slot).is_some());
             found.sort_by_key(|slot| self.doubt_of(*slot));
             for slot in found {
@@ -236,14 +237,14 @@ impl Trial<'_> {
 /// The latest of the doubted records in the way of a stranger's `txs` that the builders have yet to answer for, and when it left.
 pub(crate) fn unanswered_rival(
     txs: &[Tx],
-    Records { catalog, cache, .. }: &Records,
+    records @ Records { catalog, cache, .. }: &Records,
     cx: &Context<'_>,
 ) -> Option<(RecordSlot, Moment)> {
     let is_doubted =
         |entry: &Entry| !entry.submitter.is_believed_by(Submitter::STRANGER) && may_be_held(entry);
     let new = txs.iter().filter(|tx| !cx.pool.contains(&tx.txid()));
     let found =
-        new.flat_map(|tx| rivals(tx, catalog, cx)).filter(|slot| is_doubted(&catalog[*slot]));
+        new.flat_map(|tx| rivals(tx, records, cx)).filter(|slot| is_doubted(&catalog[*slot]));
     found.filter_map(|slot| Some((slot, cache.unanswered_since(slot)?))).max_by_key(|(_, at)| *at)
 }
 
@@ -253,8 +254,15 @@ fn may_be_held(entry: &Entry) -> bool {
 }
 
 /// The records that have a conflict of `tx`. The other children of an unconfirmed version 3 parent count too.
-fn rivals(tx: &Tx, catalog: &Catalog, cx: &Context<'_>) -> BTreeSet<RecordSlot> {
-    let mut found = catalog.double_spenders(tx.txid(), tx.outpoints());
+fn rivals(tx: &Tx, records: &Records, cx: &Context<'_>) -> BTreeSet<RecordSlot> {
+    let catalog = &records.catalog;
+    let mut found = catalog.suspects((tx.txid(), tx.outpoints()), may_be_held, || false);
+    if !found.is_empty() {
+        // A trial finds out which of the others are none.
+        let likely = catalog.likely_double_spenders(tx.txid(), tx.outpoints());
+        let is_rival = |slot| records.get(slot).map_or(true, |it| double_spends(&it, tx));
+        found.retain(|slot| likely.contains(slot) || is_rival(*slot));
+    }
     for coin in tx.outpoints().filter(|coin| tx.version() == 3 && cx.chain.coin(coin).is_none()) {
         found.extend(catalog.candidates(Subject::Tx(coin.txid)).map(|(slot, _)| slot));
     }
@@ -262,11 +270,11 @@ fn rivals(tx: &Tx, catalog: &Catalog, cx: &Context<'_>) -> BTreeSet<RecordSlot> 
 }
 
 /// The records outside the pool that conflict with `txs`, and then those that have any of them. The latest come first.
-fn neighbours(txs: &[Tx], catalog: &Catalog, cx: &Context<'_>) -> Vec<RecordSlot> {
-    let mut found = BTreeSet::new();
+fn neighbours(txs: &[Tx], records: &Records, cx: &Context<'_>) -> Vec<RecordSlot> {
+    let (catalog, mut found) = (&records.catalog, BTreeSet::new());
     for tx in txs {
         let holders = catalog.candidates(Subject::Tx(tx.txid())).map(|(slot, _)| (true, slot));
-        let all = rivals(tx, catalog, cx).into_iter().map(|slot| (false, slot)).chain(holders);
+        let all = rivals(tx, records, cx).into_iter().map(|slot| (false, slot)).chain(holders);
         let mut outside = all.filter(|(_, slot)| may_be_held(&catalog[*slot])).peekable();
         // Any number of records may have a confirmed member.
         if outside.peek().is_some() && cx.chain.confirmed_height(&tx.txid()).is_none() {

@@ -3,7 +3,6 @@
 //! The bump ends only the record that has that transaction as a member. A child that was saved apart has it as an
 //! ancestor, and learns of the bump here. It then waits, as a [remainder](crate::remainder) does.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -18,7 +17,7 @@ use crate::reconciler::{Judged, Reconciler};
 use crate::record::{Record, RecordKind};
 use crate::records::Records;
 use crate::stamps::Timestamp;
-use crate::supersede::supersedes;
+use crate::supersede::{double_spends, supersedes};
 
 impl Reconciler {
     /// Notes in a record which of its ancestors have been [beaten](Record::beaten) since it was saved, and
@@ -129,16 +128,11 @@ fn is_beaten(
 ) -> Result<bool, StorageError> {
     let catalog = &records.catalog;
     let counts = |entry: &Entry| counts_for(descendant, entry, catalog);
-    let mut rivals = Vec::from_iter(rivals(tx, descendant, catalog));
-    rivals.retain(|(timestamp, _)| *timestamp > descendant.first_called_at());
-    if rivals.is_empty() {
-        return Ok(false);
-    }
     let superseded = records.named(tx.txid(), |entry| counts(entry) && entry.is_superseded).next();
     let Some((_, ended)) = superseded.transpose()? else { return Ok(false) };
+    let mut rivals = rivals((tx, descendant.first_called_at()), descendant, records)?;
     // A coin that the chain has spent leaves nothing of `tx` to withhold.
     let value_sat = |coin: &OutPoint| Some(chain.coin(coin)?.value_sat);
-    rivals.sort_unstable();
     let rival = loop {
         let Some((timestamp, slot)) = rivals.pop() else { return Ok(false) };
         if supersedes(&*records.get(slot)?, &ended, value_sat) {
@@ -168,29 +162,32 @@ fn is_beaten(
 /// Whether a wanted record has `tx` as a member, from a call that came after every call that double-spent it.
 fn is_saved_again(tx: &Tx, descendant: &Record, records: &Records) -> Result<bool, StorageError> {
     let catalog = &records.catalog;
-    let last_rival =
-        LazyCell::new(|| rivals(tx, descendant, catalog).map(|(timestamp, _)| timestamp).max());
     let is_new = |entry: &Entry| {
-        entry.is_wanted()
-            && !entry.is_remainder
-            && counts_for(descendant, entry, catalog)
-            && Some(entry.timestamp) > *last_rival
+        entry.is_wanted() && !entry.is_remainder && counts_for(descendant, entry, catalog)
     };
     let holder = records.named(tx.txid(), is_new).next().transpose()?;
     // A ladder may never show a rung.
-    Ok(holder.is_some_and(|(_, holder)| holder.members.iter().any(|own| own.txid() == tx.txid())))
+    match holder.filter(|(_, it)| it.members.iter().any(|own| own.txid() == tx.txid())) {
+        Some((_, holder)) => Ok(rivals((tx, holder.timestamp), descendant, records)?.is_empty()),
+        None => Ok(false),
+    }
 }
 
-/// The records that double-spend `tx`, each with the time of its call.
+/// The records after this stamp that double-spend `tx`, each with its own, earliest first.
 fn rivals(
-    tx: &Tx,
+    (tx, since): (&Tx, Timestamp),
     descendant: &Record,
-    catalog: &Catalog,
-) -> impl Iterator<Item = (Timestamp, RecordSlot)> {
-    let slots = catalog.double_spenders(tx.txid(), tx.outpoints()).into_iter();
-    slots
-        .filter(|slot| counts_for(descendant, &catalog[*slot], catalog))
-        .map(|slot| (catalog[slot].timestamp, slot))
+    records: &Records,
+) -> Result<Vec<(Timestamp, RecordSlot)>, StorageError> {
+    let (catalog, mut found) = (&records.catalog, Vec::new());
+    let counts = |entry: &Entry| entry.timestamp > since && counts_for(descendant, entry, catalog);
+    for slot in catalog.suspects((tx.txid(), tx.outpoints()), counts, || false) {
+        found.extend(
+            double_spends(&*records.get(slot)?, tx).then_some((catalog[slot].timestamp, slot)),
+        );
+    }
+    found.sort_unstable();
+    Ok(found)
 }
 
 /// Whether another record has a say in which ancestors of `descendant` are beaten.

@@ -275,3 +275,10 @@ fn a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones() {
         judged
     });
 }
+
+#[test]
+fn late_calls_and_backups_do_no_more_harm_when_few_records_are_kept_and_hints_are_often_wrong() {
+    crate::cramped::Room::cramp();
+    whatever_the_clocks_say_nothing_acknowledged_is_lost_and_nothing_ended_comes_back();
+    a_backup_restores_the_same_records_in_any_order_and_mixed_with_older_ones();
+}

@@ -12,6 +12,7 @@ mod copies;
 mod endings;
 mod firing;
 mod first_sending;
+mod hints;
 mod ladder_guards;
 mod ladders;
 mod late_calls;

@@ -273,3 +273,33 @@ fn a_child_notes_its_beaten_parent_before_the_records_that_tell_of_that_are_forg
     member.settle();
     assert_eq!((member.state(&child), member.pool.len()), (Some(Waiting), 0));
 }
+
+#[test]
+fn a_bump_keeps_what_the_latest_record_of_its_line_has_said() {
+    let bump = |fee_sat, coins: &[u32]| {
+        package(&[&spend(&Vec::from_iter(coins.iter().copied().map(coin)), fee_sat).build()])
+    };
+    let last = spend(&[coin(0), coin(1)], 900_000).build();
+    let kept = |rig: &mut Rig| {
+        rig.grant(Sequence::default(), package(&[&last]));
+        rig.memo_of(&last)
+    };
+    // A ladder's deadline is not in its memo.
+    let mut rig = rig();
+    rig.grant(Sequence::default(), ladder(&[], &spends(&[1_000, 2_000]), 20));
+    assert_eq!(kept(&mut rig), (None, Some(20)));
+    // So many have ended that the open one is not among the first that the index gives.
+    let mut rig = self::rig();
+    rig.grant(saying(Some("seven"), Some(20)), bump(1_000, &[0]));
+    (2..=65).for_each(|n| rig.grant(Sequence::default(), bump(1_000 * n, &[0])));
+    assert_eq!(kept(&mut rig), (Some("seven".into()), Some(20)));
+    // A parked bump ends nothing.
+    let mut rig = Rig::leader();
+    rig.grant(saying(Some("old"), Some(14)), bump(1_000, &[0]));
+    let routing = Some(Routing { after: 1, is_parked: true });
+    let last = spend(&[coin(0)], 9_000).build();
+    rig.call_in(Sequence { routing, ..saying(Some("new"), Some(30)) }, bump(5_000, &[0]));
+    rig.call_in(Sequence { routing, ..Sequence::default() }, package(&[&last]));
+    rig.await_rest();
+    assert_eq!(rig.memo_of(&last), (Some("new".into()), Some(30)));
+}

@@ -47,7 +47,8 @@ impl Watcher {
         let slots = slots.filter(is_own).filter(|slot| seen.insert(*slot)).take(MAX_READS);
         let bumped = Vec::from_iter(slots.filter_map(|slot| {
             let row = read::<Row>(Key::Row(slot), &reconciler.records.store).ok()??;
-            let armed = row.item.armed().filter(|armed| armed.memo != Memo::default())?;
+            let armed =
+                row.item.armed().filter(|it| it.memo != Memo::default() || it.ladder.is_some())?;
             let arming = armed.open().ok()?;
             let start =
                 armed.blocks().and_then(|_| Parents::of((&arming, armed), reconciler, cx).ok());

@@ -12,6 +12,8 @@ use super::*;
 use crate::Arming;
 
 const CHANNELS: u32 = 2;
+/// Room for the open records, and for a few ended ones.
+const TINY_QUOTA_BYTES: u64 = 4_000;
 
 /// A wallet's call, which was acknowledged.
 #[derive(Clone, Debug)]
@@ -71,7 +73,7 @@ impl World {
         let mut rig = if seed.is_multiple_of(2) { rig() } else { Rig::leader() };
         if seed % 8 >= 6 {
             // The ledger forgets nothing.
-            (rig.settings.quota_bytes, rig.audit) = (20_000, None);
+            (rig.settings.quota_bytes, rig.audit) = (TINY_QUOTA_BYTES, None);
             rig.restart_and_lead();
         }
         let fundings = Vec::from_iter((0..CHANNELS).map(|channel| parents(channel)[0].clone()));
@@ -154,6 +156,11 @@ impl World {
         let Some(last) = self.made.len().checked_sub(1) else { return };
         let at = if self.rng.random() { last } else { self.rng.random_range(0..=last) };
         let (mut expected, call) = (self.view(), self.with_options(self.made[at].clone()));
+        // A ladder that the quota has had forgotten is a new call.
+        let is_trimmed = self.rig.settings.quota_bytes == TINY_QUOTA_BYTES;
+        if is_trimmed && call.fees_sat.len() > 1 && expected.records[at].is_none() {
+            return;
+        }
         let members = |rig: &mut Rig| {
             let status = rig.status(call.children()[0].txid());
             BTreeSet::from_iter(status.iter().flat_map(|status| status.txids.iter().copied()))
@@ -191,10 +198,19 @@ impl World {
 }
 
 #[test]
+fn a_repeat_changes_no_more_when_few_records_are_kept_and_hints_are_often_wrong() {
+    crate::cramped::Room::cramp();
+    a_repeat_changes_only_what_it_says_anew();
+}
+
+#[test]
 fn a_repeat_changes_only_what_it_says_anew() {
+    let mut trimmed = 0;
     for seed in 0..200 {
         println!("seed {seed}");
         let mut world = World::new(seed);
         (0..40).for_each(|_| world.step());
+        trimmed += usize::from(world.rig.exports().len() < world.made.len());
     }
+    assert!(trimmed > 0);
 }

@@ -219,3 +219,9 @@ fn restores_leave_what_one_node_would_hold() {
     let failures = Vec::from_iter(seeds.filter_map(|it| Some(format!("{it}: {}", run(it).err()?))));
     assert!(failures.is_empty(), "{} seeds failed:\n{}", failures.len(), failures.join("\n"));
 }
+
+#[test]
+fn restores_leave_the_same_when_few_records_are_kept_and_hints_are_often_wrong() {
+    crate::cramped::Room::cramp();
+    restores_leave_what_one_node_would_hold();
+}
