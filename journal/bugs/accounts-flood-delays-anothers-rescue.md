@@ -19,8 +19,8 @@ At a lone node all of Alice's calls succeeded, and the slowest took 1.4 s and 1.
 
 ## Cause
 
-Not traced. [What is stored is bounded](../charges.md), but accounts share the RPC server's threads and its budget for requests, the main loop and a group's log. A call is parsed and judged before its quota refuses it. There was no control without the flood, and Alice's client shares a process with Mallory's, so the machine and the client may explain some of it.
+Not traced. [What is stored is bounded](../charges.md), but accounts share the RPC server's threads and its budget for requests, the main loop and a group's log. A call is parsed and judged before its quota refuses it. Without the flood, for 30 s on the same cores, her slowest call took 46 ms at a lone node and 23 ms at a group. But the machine's load was about 100, and her client shares a process with Mallory's, so those may explain some of it.
 
 ## Left to try
 
-Run both cases on idle cores, with a control. Then give each account its own share of the request budget, and of the bytes that a leader has proposed.
+Run both cases on idle cores, with Alice in a process of her own. Then give each account its own share of the request budget, and of the bytes that a leader has proposed.
