@@ -36,7 +36,7 @@ pub struct Links {
     stopwatch: Stopwatch,
     /// The classes whose turns are not being put off.
     served: ClassSet,
-    /// The classes that waited for the other thread, at the last look.
+    /// The classes that waited in the transport, at the last look.
     unserved: ClassSet,
     /// Who caused the last event.
     last_served: Option<(LinkId, Class)>,
@@ -173,12 +173,15 @@ impl Links {
         self.has_mail = self.away.is_some() || !mail.is_empty();
         let here = self.here.as_mut().filter(|_| !self.has_mail);
         let classes = here.map_or(mail, |transport| transport.waiting().among(self.served));
+        self.unserved = if self.has_mail { self.unserved } else { classes };
         Work::ALL.map(|work| !classes.only(work).is_empty())
     }
 
-    /// The same for the links' own thread, which can be the slower of the two. Ask [`waiting`](Self::waiting) first.
-    pub fn waiting_for_thread(&self) -> [bool; Work::ALL.len()] {
-        Work::ALL.map(|work| !self.unserved.only(work).is_empty())
+    /// The same for all that the transport has yet to serve, on either thread. Reading can be slower than the rest, and
+    /// payments then wait in the sockets. Ask [`waiting`](Self::waiting) first.
+    pub fn unserved(&self) -> [bool; Work::ALL.len()] {
+        let classes = self.unserved.with(Class::Passed, self.unserved.has(Class::ReadAhead));
+        Work::ALL.map(|work| !classes.only(work).is_empty())
     }
 
     /// Serves the links of one class of work until one has an event, or for a short time.

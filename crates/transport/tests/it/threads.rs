@@ -189,12 +189,26 @@ fn a_backlog_of_gossip_takes_no_message_about_the_chain_out_of_its_turn() {
     send(&mut links, PeerMessage::Ping(0).into());
     links.flush();
     // The mailbox cannot hold them all.
-    while !(links.waiting()[Work::Tip as usize] && links.waiting_for_thread()[Work::Tip as usize]) {
+    while !(links.waiting()[Work::Tip as usize] && links.unserved()[Work::Tip as usize]) {
         assert!(links.now() < Moment::START + PATIENCE, "no backlog shows");
     }
     let mut taken = take_until(&mut links, &question(1_000));
     taken.retain(|(message, _)| matches!(message, Message::Heartbeat(_)));
     assert!(taken.into_iter().eq((1..=1_000).map(|nonce| (question(nonce), Work::Tip))));
+}
+
+#[test]
+fn a_fellows_socket_that_waits_to_be_read_counts_as_payments_that_wait() {
+    let runtime = runtime();
+    let _entered = runtime.enter();
+    let mut links = greeted(true, Purpose::Courier, &runtime);
+    send(&mut links, Request::patient(1, Body::Questions([].into())).into());
+    links.flush();
+    while !links.waiting()[Work::Rescues as usize] || !links.unserved()[Work::Payments as usize] {
+        assert!(links.now() < Moment::START + PATIENCE, "no backlog shows");
+        links.look();
+    }
+    assert!(!links.waiting()[Work::Payments as usize]);
 }
 
 #[test]
