@@ -57,7 +57,7 @@ The trials' code was changed where it would not have stood a third of the builde
 
 | Question | Chosen | Instead of |
 |---|---|---|
-| When is it short? | Payments have waited 1.5 s without a break: for the main loop, the links' thread or the intake. A pause counts for 0.1 s. It ends 12 s after the last backlog that is not the strangers'. | 0.6 s, which a healthy builder's burst reaches |
+| When is it short? | Payments have waited 1.5 s without a break: in the sockets, for either thread, or in the intake. A pause counts for 0.1 s. It ends 12 s after the last backlog that is not the strangers'. | 0.6 s, which a healthy builder's burst reaches |
 | How does it say so? | Both bits of its heartbeat, so d8508d99 spares it too | A new field |
 | How many may be? | Each says so, and listeners spare the two thirds that have said so longest. That has room for 14 and for ten liars, and a burst takes no place from them. Short builders do not count toward "most are silent" or "many are strained". | None beginning once a third are strained, which 14 of 40 would have met |
 | Who gives it a rescue? | Four fellows, each by its own lot, from 2 s before it said so until 12 s after. Ten hostile ones among 26 hold back one in 70. | Two neighbours in the list, of which ten hostile ones in a row hold back a third |
@@ -68,7 +68,34 @@ The trials' code was changed where it would not have stood a third of the builde
 
 ## The checks
 
-`ferro sim census --trouble some-short`, `short-and-censors` and `all-short` take the time from simulated builders.
+The rig now times payments too, and asks for no ban and a recovery within 5 s. **Every run failed on payments.** The load is that of all 32 cores, where compilers ran. From the third row on the builder had a real-time priority, and from the seventh the scripted peers too.
+
+| The rig, in the order of the runs | Load | Late rescues; p99, s | Late payments | Fewest couriers | Recovers, s |
+|---|--:|--:|--:|--:|--:|
+| Compilers left it half of its share | 83 | 631 of 2,061 | | 7,938 | no |
+| The same | 85 | 428 of 2,078 | | 7,979 | no |
+| Without the links' thread's queues in the signal | 56 | 0; 1.1 | 1 of 11 | 9,600 | 0 |
+| With them, and the best payments first | 25 | 0; 0.9 | 155 of 2,614 | 9,600 | 0 |
+| In order. The real fellow, whose offers all pass on, was short itself. | 115 | 0; 0.9 | 791 of 2,570 | 9,600 | 0 |
+| Ten fellows withhold | 115 | 0; 0.9 | 8 of 2,578 | 9,600 | 0 |
+| As it is | 111 | 0; 1.3 | 233 of 2,559 | 9,600 | 0 |
+| No thread for links | 95 | **255 of 2,037** | 2,139 of 2,656 | 9,592 | 26 |
+| Attacked, with 34 bans | 111 | 0; 0.9 | 1,204 of 2,591 | 9,599 | 0 |
+| Full blocks | 113 | 0; 0.9 | 916 of 4,549 | 9,600 | 0 |
+| No thread, with unread sockets in the signal | 80 | 0; 2.9 | 589 of 2,657 | 9,600 | 0 |
+
+Only the last run had that last change. In the first two it had 0.09 core, which is about what its rescues alone take, so the rule has a floor.
+
+**Among twelve real builders with four squeezed, none of 11,720 timed packages and payments was late**, and the slowest took 3.4 s. That is one run of `lab/tools/short-builders --rate 1500 --exits 120`, at a load of 140. The four said so only after 20 to 30 s, and nearly every source had a courier, so it tries the giving and hardly the leaving out.
+
+| `ferro sim census`, seed 1 | Short | The slowest rescue, s | Late payments |
+|---|--:|--:|--:|
+| `some-short`, 100 nodes at 100 tx/s | 7 of 20 | 1.7 | 0 of 169 |
+| `short-and-censors`, the same | 7 of 20 | 2.7 | 33 of 169 |
+| `all-short`, the same | 20 of 20 | 5.7 | 0 of 159 |
+| `some-short`, 300 nodes at 3,000 tx/s, before builders left the short ones out or pulled in order | 14 of 40 | 7.8 | 33 of 166 |
+
+All recovered. No larger network was simulated.
 
 ## Random loss
 
@@ -82,7 +109,7 @@ Three other ways were only reasoned. The kernel's count of segments out of order
 - **That reading couriers sooner is the cure.** Alone it does nothing for rescues.
 - **That couriers could wait on heartbeats.** As many hung up, probably since a deferred write waits for the same starved turn.
 - **That pulling may end when no payment waits.** A spared builder is passed none, so it flapped, and 37 rescues were late.
-- **That the main loop sees its own backlog.** When the links' thread is the slower, the mailbox keeps running empty. The builder said nothing for over 15 s, with 33 MB unread. With that thread's queues counted it took 2 s.
+- **That the main loop sees its own backlog.** When the links' thread is the slower, the mailbox keeps running empty. The builder said nothing for over 15 s, with 33 MB unread. With that thread's queues counted it took 2 s. With no such thread, reading was the slowest part, and it never said so until unread sockets counted too.
 - **That a builder which has recovered can give rescues at once.** Carriers still leave it out, so it has none to give, and a rescue had one copy for four.
 - **That the best payments should be pulled first.** The cheapest then waited 29 s.
 - **That the simulator's short builders lacked only sparing.** Each carried rescue that entered by a builder still came singly, and wanted a signature. Leaving those out, and pulling in order, took the late payments from 42 to none among 100 nodes.

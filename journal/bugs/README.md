@@ -68,7 +68,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
-- A builder with about half the processor time that it needs gets its rescues in time, but some payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
+- A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
 - A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
 - With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on nodes under load
 - **Cases:** `a_busy_node_answers_block_requests_in_order`
-- **Tests:** `each_lane_keeps_its_order_and_the_end_comes_last_whatever_classes_a_link_goes_through`, `a_backlog_of_gossip_takes_no_message_about_the_chain_out_of_its_turn`, `a_busy_node_answers_block_requests_in_order`
+- **Tests:** `each_lane_keeps_its_order_and_the_end_comes_last_whatever_classes_a_link_goes_through`, `a_backlog_of_gossip_takes_no_message_about_the_chain_out_of_its_turn`
 
 ## How it showed
 

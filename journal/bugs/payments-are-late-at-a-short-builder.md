@@ -9,15 +9,15 @@
 
 ## Known issue
 
-A builder with about half the processor time that it needs gets its rescues in time, but some payments after more than ten seconds.
+A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds.
 
 ## How it showed
 
-In the simulator, seven builders of 20 have 55% of what they need, and five others withhold. No rescue takes 3 s, but 33 of 169 payments are late. In the rig, with ten fellows that withhold, 8 of 2,578 took up to 13.5 s, in a burst just after the squeeze began.
+In the simulator, seven builders of 20 have 55% of what they need, and five others withhold. No rescue takes 3 s, but 33 of 169 payments are late. In the rig 0.3 to 9% were late, 20% with full blocks, 22% with no thread for links, and 46% under attack. In some of those runs payments took over 30 s, which has not been traced.
 
 ## Cause
 
-A short builder pulls its payments with the time that rescues leave. Relays go on asking it for up to 8 s, and it still serves pool sync, so it begins with a backlog that it works off slowly. An offer that a hostile fellow has been asked for waits 2 s more.
+By reading, a short builder pulls its payments with the time that rescues leave. Relays go on asking it for up to 8 s, and it still serves pool sync, so it begins with a backlog that it works off slowly. An offer that a hostile fellow has been asked for waits 2 s more.
 
 ## Left to try
 

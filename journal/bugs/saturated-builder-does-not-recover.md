@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** [the run of 12,000 nodes](../run-of-12000.md#slow-builders)
 - **Cases:** none
-- **Tests:** `a_rescue_is_read_behind_any_backlog_of_payments`, `a_courier_without_credit_has_its_first_rescues_read_with_the_others_but_not_a_flood`, `a_builder_says_that_it_is_short_however_many_others_are_and_until_it_has_time_to_spare`, `fourteen_short_builders_of_forty_get_their_rescues_past_ten_hostile_ones_and_through_a_burst`
+- **Tests:** `a_rescue_is_read_behind_any_backlog_of_payments`, `a_fellows_socket_that_waits_to_be_read_counts_as_payments_that_wait`, `a_courier_without_credit_has_its_first_rescues_read_with_the_others_but_not_a_flood`, `a_builder_says_that_it_is_short_however_many_others_are_and_until_it_has_time_to_spare`, `fourteen_short_builders_of_forty_get_their_rescues_past_ten_hostile_ones_and_through_a_burst`
 
 ## How it showed
 
@@ -26,4 +26,4 @@ Their links held 90 to 130 MB unread, against 3 at a healthy builder. `lab/tools
 
 ## Cost
 
-A short builder signs no receipts for payments, and takes seconds to get them. It gets four copies of each rescue. Builders of d8508d99 give it none, so while they are many, a carried rescue depends on gossip or on its retry after 6 s.
+A short builder signs no receipts for payments, and [gets some late](payments-are-late-at-a-short-builder.md). It gets four copies of each rescue. Builders of d8508d99 give it none, so while they are many, a carried rescue depends on gossip or on its retry after 6 s.
