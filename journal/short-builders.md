@@ -95,7 +95,7 @@ Only the last run had that last change. In the first two it had 0.09 core, which
 | `all-short`, the same | 20 of 20 | 5.7 | 0 of 159 |
 | `some-short`, 300 nodes at 3,000 tx/s, before builders left the short ones out or pulled in order | 14 of 40 | 7.8 | 33 of 166 |
 
-All recovered. No larger network was simulated.
+All recovered. No larger network was simulated. The nine older troubles passed with seed 8501, among 24 or 100 nodes.
 
 ## Random loss
 
