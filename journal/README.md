@@ -56,6 +56,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Batches](batches.md) | A call that rests on something outside the pool is looked at again when it is decided. Random batches are compared with single calls. |
 | [The same wish](wishes.md) | A submission is known by its childless transactions, and one function says what a repeat keeps. No cap on superseded records decides an answer. |
 | [Hints](hints.md) | A match in the index may only wake a record. Tests run with tags of four bits. |
+| [When a firing is told](firings.md) | The network gets a firing at once, and a client once it is durable. A disarming leaves what was told sooner. |
 | [Whose refused parent it is](pairing.md) | Each owner has its own memory of refused parents, and the fullest makes room. A remembered witness leaves no child worse off. |
 | [Remainders](remainders.md) | A bump ends only what it beats, and the rest of the package is saved again as records of its own. Strangers' records stand apart. |
 | [A ledger of facts](ledger.md) | One pure function will derive every ending. So far it is the tests' oracle, and needed two more rules. |

@@ -1,15 +1,11 @@
 # abandonarmed-and-a-kill-lose-a-fired-justice
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of failing disks and kills, after reading the order of a lone node's writes
 - **Cases:** `fired_justice_of_a_herd_outlasts_abandonarmed_and_a_kill`, `fired_justice_outlasts_abandonarmed_a_failed_write_and_a_kill`
-- **Tests:** none
-
-## Known issue
-
-A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves.
+- **Tests:** `a_firing_is_told_once_it_is_durable`, `a_firing_is_told_at_once_if_the_node_cannot_make_it_durable`, `a_disarming_writes_the_firing_that_a_failed_write_has_left`, `a_disarming_after_a_start_leaves_a_justice_that_has_yet_to_fire_again`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ One block had 8,000 cheats. A wallet saw its justice `pooled`, and cleared the c
 ## Cause
 
 A fired record is written in the background, 512 keys at a time (`save_and_offer` in `crates/saved/src/calls/firing.rs`), and its row stands in for it until then. `abandonarmed` deletes that row in a write that goes at once (`remove` in `crates/saved/src/watch/draft.rs`). `Watcher::leaving` has a group log such firings first, but `log_firings` does nothing at a lone node.
+
+## Fix
+
+[A firing is told once it is durable](../firings.md). If a failing disk has had it told sooner, the write that removes its row also holds its record. After a restart, a disarming first fires the channel's justices whose cheats the node has.
+
+## Cost
+
+A status or an event that follows a firing waits for one write, or behind a herd's, for up to 5 s. The builders wait for nothing. What no node can know is in [the decision](../firings.md#what-is-left).

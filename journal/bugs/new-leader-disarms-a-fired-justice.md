@@ -1,15 +1,11 @@
 # new-leader-disarms-a-fired-justice
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data, wrong answer
 - **Found by:** a model's test of kills, after [the same loss at a lone node](abandonarmed-and-a-kill-lose-a-fired-justice.md)
 - **Cases:** `fired_justice_outlasts_a_change_of_leader_and_abandonarmed`
-- **Tests:** none
-
-## Known issue
-
-If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves.
+- **Tests:** `a_firing_is_told_once_it_is_durable`, `a_sole_survivor_keeps_only_the_justice_that_it_fired_before_the_disarming`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ The leader had two blocks that its followers lacked, each with a cheat. The gate
 ## Cause
 
 A firing is only parked at the leader until it is handed in, which rests for 250 ms after each round (`crates/saved/src/calls/member/parking.rs`). A status reports it at once, with copies that it does not have. [The earlier fix](abandonarmed-ends-a-groups-fired-justice.md) logs only the present leader's firings before a disarming. The gateway did not keep the status or the call from a leader with fewer blocks. The old leader then drops its firing as too late (`end_firings` in `watch/removal.rs`). By reading, a cheat that only the leader's pool has does the same, and so does a lone node's restart between the status and the call.
+
+## Fix
+
+[A firing is told once it is committed](../firings.md), and is handed in without the rest. A member without a leader tells of it once its own disk has it. That justice is adopted when the member returns, if it fired before the disarming.
+
+## Cost
+
+A status or an event that follows a firing waits for one commit, for up to 5 s. A member that was cut off with a slow clock may keep a justice that it fired just after the disarming, which had not succeeded at every member. The format is the same.

@@ -8,12 +8,14 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
 use super::event::{Event, EventKind};
+use super::held_firings::HeldFirings;
 use super::reconciler::Reconciler;
 
 /// The events of the ladders whose climbs are being written. The network is shown a rung at once, but no client is told
 /// of one that a kill could take back. Every event names the rung, so those that follow a climb wait behind it.
 #[derive(Default)]
 pub(super) struct HeldEvents {
+    pub(super) firings: HeldFirings,
     /// By each ladder's children. An event comes with the moment at which it is told in any case.
     held: BTreeMap<Arc<[Txid]>, VecDeque<(Event, Moment)>>,
     /// The earliest of those moments, or the start if some may be told sooner.
@@ -24,10 +26,10 @@ impl HeldEvents {
     /// Takes the reconciler's new events, and returns those that can be told now.
     pub(super) fn drain(&mut self, reconciler: &mut Reconciler, now: Moment) -> Vec<Event> {
         let mut told = Vec::new();
-        if self.poll_timeout() <= now {
+        if self.climbs_timeout() <= now {
             self.release(&mut told, reconciler, now);
         }
-        for event in Vec::from_iter(reconciler.events.drain()) {
+        for event in self.firings.drain(reconciler, now) {
             let is_climb = matches!(event.kind, EventKind::Climbed { .. });
             let children = event.children.clone();
             let Some(children) = children.filter(|it| is_climb || self.held.contains_key(it))
@@ -36,7 +38,7 @@ impl HeldEvents {
                 continue;
             };
             if let Some(until) = wait_of(&children, reconciler, now) {
-                let others_at = self.poll_timeout();
+                let others_at = self.climbs_timeout();
                 self.held.entry(children).or_default().push_back((event, until));
                 self.review_at = others_at.min(until);
             } else {
@@ -53,6 +55,10 @@ impl HeldEvents {
     }
 
     pub(super) fn poll_timeout(&self) -> Moment {
+        self.climbs_timeout().min(self.firings.poll_timeout())
+    }
+
+    fn climbs_timeout(&self) -> Moment {
         if self.held.is_empty() { Moment::NEVER } else { self.review_at }
     }
 

@@ -4,9 +4,10 @@ use ferro_chain::Txid;
 use ferro_relay::heartbeats::HOLD;
 use ferro_wire::Moment;
 
-use super::disk::Store;
-use super::status::LocalStatus;
-use crate::CallId;
+use super::held_firings::FIRING_WAIT;
+use super::reconciler::Reconciler;
+use super::status::{LocalStatus, PackageState};
+use crate::{CallId, Submitter};
 
 /// A client's question about a package.
 #[derive(Clone, Copy)]
@@ -16,25 +17,44 @@ pub struct StatusQuery {
     /// The transaction that it asks about.
     pub txid: Txid,
     /// The account that asks, unless it may see all.
-    pub viewer: Option<crate::Submitter>,
+    pub viewer: Option<Submitter>,
     /// When it is answered at the latest, if it has had to wait before.
     pub until: Moment,
 }
 
 impl StatusQuery {
     /// One that has yet to wait.
-    pub fn new(id: CallId, txid: Txid, viewer: Option<crate::Submitter>) -> Self {
+    pub fn new(id: CallId, txid: Txid, viewer: Option<Submitter>) -> Self {
         Self { id, txid, viewer, until: Moment::NEVER }
     }
 }
 
-/// The questions about ladders whose climbs are being written, with the keys of their record states. The network is
-/// shown a rung at once, but a client is not told of one that a kill could take back. Each has a client waiting.
+/// The questions about firings and climbs that are being written. The network is shown those at once, but a client is
+/// not told of one that a kill could take back. Each has a client waiting.
 #[derive(Default)]
 pub(super) struct HeldQuestions {
-    held: Vec<(u64, StatusQuery)>,
+    held: Vec<(Awaited, StatusQuery)>,
     /// Until when they wait for a node that has ceased to be ready, as a new call would.
     unready_until: Option<Moment>,
+}
+
+#[derive(Clone, Copy)]
+enum Awaited {
+    Firing(Txid, Submitter),
+    /// With the key of its record state.
+    Climb(u64),
+}
+
+impl Awaited {
+    /// Until when a new question would wait for it.
+    fn until(self, reconciler: &Reconciler, now: Moment) -> Option<Moment> {
+        match self {
+            Self::Firing(txid, owner) => {
+                reconciler.awaits_firing((txid, owner), now).then_some(now + FIRING_WAIT)
+            }
+            Self::Climb(key) => reconciler.records.store.climb_wait(key, now),
+        }
+    }
 }
 
 impl HeldQuestions {
@@ -43,27 +63,33 @@ impl HeldQuestions {
         &mut self,
         query: StatusQuery,
         answer: &LocalStatus,
-        store: &Store,
+        reconciler: &Reconciler,
         now: Moment,
     ) -> bool {
-        let Some(key) = answer.state_key else { return false };
-        let until = store.climb_wait(key, now).map_or(now, |until| until.min(query.until));
-        self.held.extend((now < until).then_some((key, StatusQuery { until, ..query })));
+        let firing = (answer.status.state != PackageState::Armed)
+            .then_some(Awaited::Firing(query.txid, answer.status.submitter));
+        let mut all = firing.into_iter().chain(answer.state_key.map(Awaited::Climb));
+        let Some((awaited, until)) = all.find_map(|it| Some((it, it.until(reconciler, now)?)))
+        else {
+            return false;
+        };
+        let until = until.min(query.until);
+        self.held.extend((now < until).then_some((awaited, StatusQuery { until, ..query })));
         now < until
     }
 
     /// Takes those that are to be asked again.
     pub(super) fn release(
         &mut self,
-        store: &Store,
+        reconciler: &Reconciler,
         is_ready: bool,
         now: Moment,
     ) -> Vec<StatusQuery> {
         let waits = !is_ready && !self.held.is_empty();
         self.unready_until = waits.then(|| self.unready_until.unwrap_or(now + HOLD));
-        let is_over = |(key, query): &mut (u64, StatusQuery)| match self.unready_until {
+        let is_over = |(awaited, query): &mut (Awaited, StatusQuery)| match self.unready_until {
             Some(until) => until <= now,
-            None => query.until <= now || store.climb_wait(*key, now).is_none(),
+            None => query.until <= now || awaited.until(reconciler, now).is_none(),
         };
         self.held.extract_if(.., is_over).map(|(_, query)| query).collect()
     }

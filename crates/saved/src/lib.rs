@@ -22,7 +22,7 @@
 //! | `reconciler`, `restraint`, `retirement`, `survivors`, `trimmer` | One reconciliation of one record, and how records end. |
 //! | `risk` | Which records would not make the next block, and who is told. |
 //! | `wakeups`, `loader`, `status`, `outside`, `listing`, `snapshot` | News from the rest of the node, a start, and reads. |
-//! | `held_queries`, `held_events` | The statuses and events that wait for a climb to be written. |
+//! | `held_firings`, `held_queries`, `held_events` | The statuses and events that wait for a firing or a climb to be durable. |
 //! | `schedule` | The background work, a slice at a time. |
 //! | `calls` | Submitting, abandoning and importing. |
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
@@ -49,6 +49,7 @@ mod divergence;
 mod ending;
 mod event;
 mod held_events;
+mod held_firings;
 mod held_queries;
 mod index;
 mod ladder;
@@ -458,18 +459,24 @@ impl Saved {
         cx: &mut Context<'_>,
     ) -> Result<Option<LocalStatus>, StorageError> {
         self.held_events.review_soon();
+        // In a herd, the firing that a client waits for goes first.
+        self.calls.log_firings([Subject::Tx(txid)].into_iter(), &mut self.reconciler, cx);
         let ordinary = status::status(&mut self.reconciler, (txid, viewer), cx)?;
         Ok(self.later_armed_status((txid, viewer), ordinary.as_ref(), cx)?.or(ordinary))
     }
 
-    /// Keeps a question while the climb in its `answer` is being written, and returns whether it has.
+    /// Keeps a question while the firing or the climb in its `answer` is being written, and returns whether it has.
     pub fn hold_query(&mut self, query: StatusQuery, answer: &LocalStatus, now: Moment) -> bool {
-        self.held_queries.hold(query, answer, &self.reconciler.records.store, now)
+        let is_held = self.held_queries.hold(query, answer, &self.reconciler, now);
+        if !is_held {
+            self.held_events.firings.show((query.txid, answer.status.submitter), &self.reconciler);
+        }
+        is_held
     }
 
     /// The held questions that need wait no longer.
     pub fn release_queries(&mut self, is_ready: bool, now: Moment) -> Vec<StatusQuery> {
-        self.held_queries.release(&self.reconciler.records.store, is_ready, now)
+        self.held_queries.release(&self.reconciler, is_ready, now)
     }
 
     /// Whether an open record may have this transaction, as a member or an ancestor.

@@ -34,6 +34,8 @@ pub(super) struct LogRequests {
     /// call that double-spends it was parked after it, and adopted before it.
     unacknowledged: BTreeMap<(Timestamp, PackageId), bool>,
     pub(super) withheld: Withheld,
+    /// Whether anybody would adopt a firing.
+    pub(super) has_leader: bool,
     /// The ladders that those entries save. Their rungs are in the pool already.
     pub(super) ladders: Vec<Arc<Record>>,
     /// Those that a reorganization has undone. A member that was away never sees their blocks.

@@ -87,6 +87,8 @@ impl Saved {
 
     /// Another member leads, or none does.
     pub fn handle_leader_change(&mut self, cx: &mut Context<'_>) {
+        self.reconciler.log_requests.has_leader =
+            cx.log.as_ref().is_some_and(|log| log.leader().is_some());
         self.calls.handle_leader_change(&mut self.reconciler, cx);
         if cx.log.as_ref().is_some_and(|log| !log.is_leading()) {
             self.watcher.handle_deposed();

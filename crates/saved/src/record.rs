@@ -158,8 +158,8 @@ pub struct ArmedRows {
 pub(super) struct Fuse {
     /// The record's own timestamp is that of its firing, since it has outlasted the calls in between.
     pub(super) armed_at: Timestamp,
-    /// When any copy of it first woke, which in a group is when the leader logged that. 0 if that is unknown, or if
-    /// it was awake from the start.
+    /// When any copy of it first woke, which in a group is when the leader logged that, unless it is a justice. 0 if
+    /// that is unknown, or if it was awake from the start.
     pub(super) fired_at: Timestamp,
     /// Whether it repeats a submission, which a pool has judged.
     pub(super) is_judged: bool,
@@ -172,6 +172,17 @@ pub(super) struct Fuse {
     pub(super) funding: Option<OutPoint>,
     /// The parents that were missing when it was armed.
     pub(super) awaited: Box<[Txid]>,
+}
+
+/// Whether an arming has waited for a parent, and is no state of its channel. To keep it can cost only its fee.
+pub(super) fn is_justice<'a>(
+    txs: impl Iterator<Item = &'a Tx>,
+    (awaited, funding): (&[Txid], Option<OutPoint>),
+    memo: Option<&Memo>,
+) -> bool {
+    !awaited.is_empty()
+        && memo.is_none_or(|memo| memo.claim.is_none())
+        && txs.flat_map(Tx::outpoints).all(|coin| Some(coin) != funding)
 }
 
 /// What the deadline of an armed ladder is counted from. It is chosen once, when the ladder first fires.
@@ -335,7 +346,16 @@ impl Record {
     /// What a conflict has left of a record goes by that record.
     pub(super) fn was_asleep_at(&self, stamp: Timestamp, is_unlogged: bool) -> bool {
         let fuse = self.fuse.as_ref().filter(|fuse| !fuse.is_judged && self.whole.is_none());
-        fuse.is_some_and(|fuse| fuse.armed_at <= stamp && (is_unlogged || stamp < fuse.fired_at))
+        // A member without a leader tells of a justice that no log has.
+        let is_untold = is_unlogged && self.justice_fired_at().is_none();
+        fuse.is_some_and(|fuse| fuse.armed_at <= stamp && (is_untold || stamp < fuse.fired_at))
+    }
+
+    /// When it fired, if that is known and it [is a justice](is_justice).
+    pub(super) fn justice_fired_at(&self) -> Option<Timestamp> {
+        let fuse = self.fuse.as_ref().filter(|fuse| fuse.fired_at > Timestamp(0))?;
+        is_justice(self.submitted_txs(), (&fuse.awaited, fuse.funding), self.memo.as_deref())
+            .then_some(fuse.fired_at)
     }
 
     /// Takes note of a copy that was awake. Returns whether that had been for longer.

@@ -59,6 +59,7 @@ impl Calls {
         if let Err(error) = saved {
             tracing::error!(%error, "an armed package cannot be offered");
         }
+        self.hand_in_soon();
     }
 
     /// Whether a call that this member has proposed or parked is about to end an armed record that could outbid it.

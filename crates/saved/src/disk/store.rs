@@ -287,8 +287,15 @@ impl Store {
     }
 
     pub fn failed_unix_s(&self, clock: Clock) -> Option<u32> {
-        let is_hung = self.begun.front().is_some_and(|begun| clock.now > *begun + HUNG_AFTER);
-        if is_hung { Some(clock.unix_s()) } else { self.failed_unix_s }
+        if self.is_hung(clock.now) { Some(clock.unix_s()) } else { self.failed_unix_s }
+    }
+
+    pub fn is_failing(&self, now: Moment) -> bool {
+        self.failed_unix_s.is_some() || self.is_hung(now)
+    }
+
+    fn is_hung(&self, now: Moment) -> bool {
+        self.begun.front().is_some_and(|begun| now > *begun + HUNG_AFTER)
     }
 
     fn write_checkpoint(&mut self, now: Moment) {

@@ -44,6 +44,10 @@ fn it_is_pooled_without_a_leader_a_write_or_any_quota_and_settles_once_it_is_com
         assert!(rig.relay(&[&cheat()]));
         (0..2).for_each(|_| rig.fire(package(&tx, 0)));
         assert!(rig.pool.contains(&tx.txid()) && !rig.is_settled(&package(&tx, 0)));
+        rig.is_disk_full = true;
+        rig.with(Saved::handle_timeout);
+        rig.sync();
+        rig.is_disk_full = false;
         assert_eq!(rig.story(), ["saved"]);
         if is_member {
             rig.lead(true);
@@ -66,7 +70,11 @@ fn one_that_proves_invalid_says_so_and_ends_no_valid_record_even_in_a_restore() 
         let call = home.send(&[&cheat(), &valid]);
         home.reply(call);
         home.fire(package(&forged, home.now.as_micros()));
-        home.log.is_some().then(|| home.commit());
+        if home.log.is_some() {
+            home.commit()
+        } else {
+            home.run_for(Duration::ZERO)
+        }
         let status = home.status(forged.txid()).unwrap();
         assert_eq!(status.state, Waiting);
         assert!(status.refusal.is_some_and(
@@ -152,5 +160,6 @@ fn one_with_real_signatures_is_still_new_to_the_courier_once_they_are_verified()
     rig.with(|saved, cx| saved.handle_verified(token, cx));
     let effects = Vec::from_iter(std::iter::from_fn(|| rig.saved.poll_effect()));
     assert!(matches!(effects[..], [crate::Effect::Package { is_new: true, .. }]));
+    rig.run_for(Duration::ZERO);
     assert_eq!(rig.story(), ["saved"]);
 }

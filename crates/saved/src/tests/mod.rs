@@ -179,7 +179,7 @@ impl Rig {
             self.saved.handle_pool_change(&change, &self.pool, self.now);
         }
         let mut outputs = VecDeque::new();
-        self.saved.drain_outputs(&mut outputs, Moment::START);
+        self.saved.drain_outputs(&mut outputs, self.now);
         for output in outputs {
             match output {
                 Output::Write(write) => self.writes.push_back(write),

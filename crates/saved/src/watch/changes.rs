@@ -13,6 +13,7 @@ use super::codec::Codec;
 use super::draft::{PendingEntry, Quota};
 use super::entry::{Entry, Removals, Replaced};
 use super::lateness::is_overtaken;
+use super::leaving::unwritten_firings;
 use super::request::{Source, Step, WatchChange};
 use super::row::Stamped;
 use super::slots::RowSlot;
@@ -208,12 +209,17 @@ impl Changes {
             None if entry.rows.is_empty() && entry.findings.is_empty() => {
                 return self.succeed(calls, table);
             }
-            None => match entry.replaced(table, &records.store) {
-                Ok(replaced) => {
+            None => match entry
+                .replaced(table, &records.store)
+                .and_then(|replaced| Ok((replaced, unwritten_firings(&entry, table, records)?)))
+            {
+                Ok((replaced, firings)) => {
+                    let firings = firings.into_iter().map(|(key, bytes)| (key, Some(bytes)));
+                    let changes = firings.chain(entry.changes(&replaced)).collect();
                     records.take_serial();
                     let is_ending = entry.is_ending(table);
                     Way::Written(
-                        records.store.write_call(entry.changes(&replaced), is_ending),
+                        records.store.write_call(changes, is_ending),
                         Box::new(Judged(entry, replaced)),
                     )
                 }

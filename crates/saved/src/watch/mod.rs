@@ -10,7 +10,7 @@
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`shown`], [`claims`], [`entry`], [`trimming`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
-//! | [`holds`], [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`removal`], [`ended`] | Firing and ending armed rows. |
+//! | [`holds`], [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`leaving`], [`removal`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
 mod adoption;
@@ -32,6 +32,7 @@ mod export;
 mod facts;
 mod holds;
 mod lateness;
+mod leaving;
 mod listing;
 mod parents;
 mod removal;
@@ -114,7 +115,7 @@ pub(super) struct Watcher {
     unapplied: Unapplied,
     adoption: Adoption,
     holds: Holds,
-    /// Rows that have fired, and that an `abandonarmed` is about to remove.
+    /// Rows that may have fired, and that an `abandonarmed` is about to remove.
     leaving: Vec<RowSlot>,
     /// The abandonments under way that may end rows. The RPC server bounds these.
     abandoning: BTreeMap<CallId, (Txid, Submitter)>,
@@ -280,10 +281,7 @@ impl Watcher {
     }
 
     pub fn handle_call(&mut self, id: CallId, change: WatchChange, routing: Option<Routing>) {
-        if let Some(row::Item::Tombstone(row::Removal::Channel(funding), _)) = change.next_item() {
-            let rows = self.table.channel(*funding, RowSlot(0));
-            self.leaving.extend(rows.filter(|slot| self.table.fired.contains(*slot)));
-        }
+        self.note_leaving(&change);
         self.changes.push(Some(id), change, routing);
     }
 
@@ -510,10 +508,8 @@ impl Watcher {
                 self.changes.push_urgent(marks);
             }
         }
-        for slot in std::mem::take(&mut self.leaving) {
-            if let Some(row) = self.scan.row(slot, &reconciler.records.store) {
-                calls.log_firings(row.item.subjects(), reconciler, cx);
-            }
+        if !self.see_to_leaving(calls, reconciler, cx) {
+            return;
         }
         _ = self.end_disarmed(reconciler, cx.chain);
         self.holds.run_slice(

@@ -176,7 +176,7 @@ impl Waking {
         Some(Step::End { slot, serial: row.serial, ending })
     }
 
-    fn check(
+    pub fn check(
         &mut self,
         slot: RowSlot,
         parts: &mut Parts<'_>,

@@ -169,6 +169,13 @@ impl Calls {
         }
     }
 
+    /// Ends the rest between two rounds, since clients wait to hear of a firing.
+    pub(crate) fn hand_in_soon(&mut self) {
+        if self.member.adoption.last.is_none() {
+            self.member.adoption.start_over();
+        }
+    }
+
     /// Sends the leader the next few parked records.
     pub(super) fn ask_for_adoption(&mut self, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
         let Adoption { last, next_at, .. } = self.member.adoption;
@@ -284,8 +291,10 @@ impl Calls {
             return import::draft(import, &survey, is_parked, reconciler, cx);
         }
         let Import { mut body, record_state } = import;
+        let own_firing = body.record.justice_fired_at();
         if let Some(fuse) = body.record.fuse.as_mut().filter(|_| body.record.whole.is_none()) {
-            fuse.fired_at = reconciler.records.store.stamps.take(cx.clock);
+            let now = reconciler.records.store.stamps.take(cx.clock);
+            fuse.fired_at = own_firing.map_or(now, |own| own.min(now));
         }
         // Its member may have lacked the first call.
         if body.record.fuse.is_none() && !body.record.is_remainder {

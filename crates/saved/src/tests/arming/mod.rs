@@ -4,6 +4,7 @@ mod deadlines;
 mod endings;
 mod forks;
 mod holds;
+mod leaving;
 mod losses;
 mod merges;
 mod model;

@@ -51,6 +51,7 @@ fn a_firing_that_cannot_be_read_at_first_still_ends_with_its_row() {
     let apply = |member: &mut Rig, index: usize| {
         member.with(|saved, cx| saved.apply(index as u64, &entries[index - 1], cx)).is_ok()
     };
+    member.now = leader.now;
     member.lead(false);
     assert!(apply(&mut member, 1));
     member.relay(&[&cheat]);

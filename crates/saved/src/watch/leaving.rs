@@ -1,0 +1,91 @@
+//! A disarming leaves what has fired, though only a row may stand for that.
+//!
+//! So it begins only once the channel's due justices have fired in this run, since a client may have seen them fire in
+//! another. A leader then logs the fired records first, and a lone node writes them with the removal of their rows.
+
+use std::collections::BTreeSet;
+
+use ferro_pool::blockers::Subject;
+
+use super::Watcher;
+use super::entry::Entry;
+use super::request::WatchChange;
+use super::row::{Item, Key, Removal, Row};
+use super::slots::RowSlot;
+use super::table::{Table, read};
+use super::waking::Parts;
+use crate::StorageError;
+use crate::calls::Calls;
+use crate::context::Context;
+use crate::reconciler::Reconciler;
+use crate::record::is_justice;
+use crate::records::Records;
+
+/// About 2 ms, since nearly all are only read.
+const ROWS_PER_SLICE: usize = 1_024;
+
+impl Watcher {
+    /// Notes the rows that a call would disarm, and that may have fired.
+    pub(super) fn note_leaving(&mut self, change: &WatchChange) {
+        let Some(Item::Tombstone(Removal::Channel(funding), _)) = change.next_item() else {
+            return;
+        };
+        let Table { fired, woken, unchecked_armed, .. } = &self.table;
+        let is_behind = !self.scan.is_complete(&self.table);
+        let may_be_due = |slot: &RowSlot| {
+            is_behind || [fired, woken, unchecked_armed].iter().any(|set| set.contains(*slot))
+        };
+        self.leaving.extend(self.table.channel(*funding, RowSlot(0)).filter(may_be_due));
+    }
+
+    /// Sees to some of those. Returns whether none is left.
+    pub(super) fn see_to_leaving(
+        &mut self,
+        calls: &mut Calls,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let Self { table, scan, changes, waking, leaving, .. } = self;
+        if cx.log.as_ref().is_some_and(|log| !log.may_judge()) {
+            leaving.clear();
+        }
+        for slot in leaving.split_off(leaving.len().saturating_sub(ROWS_PER_SLICE)) {
+            let Some(row) = scan.row(slot, &reconciler.records.store) else { continue };
+            let Some(armed) = row.item.armed() else { continue };
+            // A close that is due must not get ahead of the call that ends it.
+            if !table.fired.contains(slot)
+                && !armed.lacks_awaited_parent(cx.pool, cx.chain)
+                && let Ok(arming) = armed.open()
+                && is_justice(arming.all_txs(), (&armed.awaited, armed.funding), Some(&armed.memo))
+                && waking
+                    .check(slot, &mut Parts { table, scan, changes, calls, reconciler }, cx)
+                    .is_err()
+            {
+                scan.unreadable.push(slot);
+            }
+            if table.fired.contains(slot) {
+                calls.log_firings(row.item.subjects(), reconciler, cx);
+            }
+        }
+        leaving.is_empty()
+    }
+}
+
+/// What the background has yet to write of the records whose fired rows a lone node's `entry` removes.
+pub(super) fn unwritten_firings(
+    entry: &Entry,
+    table: &Table,
+    Records { catalog, store, .. }: &Records,
+) -> Result<Vec<(u64, Vec<u8>)>, StorageError> {
+    let mut keys = BTreeSet::new();
+    for (slot, _) in
+        entry.rows.iter().filter(|(at, row)| row.is_none() && table.fired.contains(*at))
+    {
+        let row = read::<Row>(Key::Row(*slot), store)?;
+        let txids = row.iter().filter_map(|row| row.item.armed()).flat_map(|armed| &armed.txids);
+        let holders = txids.flat_map(|txid| catalog.candidates(Subject::Tx(*txid)));
+        keys.extend(holders.filter(|(_, it)| it.was_armed).flat_map(|(_, it)| it.keys()));
+    }
+    let put = |key| Some((key, store.unwritten(key)?.to_vec()));
+    Ok(keys.into_iter().filter_map(put).collect())
+}
