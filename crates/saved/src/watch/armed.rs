@@ -17,7 +17,7 @@ use crate::ladder::goal::Goal;
 use crate::ladder::vetting::{BadLadder, vet_unfunded};
 use crate::limits;
 use crate::memo::Memo;
-use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Record, Submitter, Terms};
+use crate::record::{Fired, Fuse, MAX_RUNGS, Premise, Record, Submitter, Terms, is_justice};
 use crate::stamps::Timestamp;
 use crate::wish::Particulars;
 
@@ -438,6 +438,11 @@ impl Armed {
                 && self.open().is_ok_and(|arming| arming.coins().any(|coin| coin == funding))
         };
         self.memo.claim.is_some() || self.funding.is_some_and(spends)
+    }
+
+    pub(super) fn is_justice(&self) -> bool {
+        let terms = (&self.awaited[..], self.funding);
+        self.open().is_ok_and(|arming| is_justice(arming.all_txs(), terms, Some(&self.memo)))
     }
 
     pub(super) fn lacks_awaited_parent(&self, pool: &Pool, chain: &dyn ChainView) -> bool {

@@ -1,5 +1,7 @@
 //! Judges calls against the table, and gathers their effects in one entry.
 
+mod former;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferro_chain::{ChainView, DiskAllowance, Txid};
@@ -271,18 +273,23 @@ impl<'a> PendingEntry<'a> {
         change: &mut WatchChange,
     ) -> Result<bool, StorageError> {
         let id = item.id();
-        if self.added.contains(&id) {
+        let is_unreadable =
+            self.may_revert && matches!(item, Item::Tombstone(Removal::Copies(..), _));
+        if self.added.contains(&id) || is_unreadable {
             return Ok(true);
         }
         let (copy, mut tombstones) =
             (self.copy_of(&item)?, self.table.tombstones_of(&item, &self.records.store)?);
-        tombstones.retain(|(slot, _)| !self.table.is_own(*slot));
+        tombstones.retain(|(slot, row)| {
+            !self.table.is_own(*slot) && former::is_in_force(row, copy.is_some())
+        });
         // A copy without a stamp is from a release before the one that has written these rows.
         let is_copy = change.source == Source::Copy;
         let outranks = |row: &Row, stamp| Some(row.stamp) >= stamp;
         if is_copy
             && (tombstones.iter().any(|(_, row)| outranks(row, stamp))
                 || self.is_outranked(&item)?
+                || copy.is_none() && self.precedes_slot(&item, stamp)?
                 || stamp.is_none() && self.has_fired(&item)?)
         {
             if change.outcome == ImportOutcome::Known {
@@ -322,6 +329,9 @@ impl<'a> PendingEntry<'a> {
                 }
                 if let Some(claim) = item.claim() {
                     self.claim(claim, item.owner(), (Some(id), Some(stamp)), change)?;
+                }
+                if let Some((_, old)) = &copy {
+                    self.note_new_terms((&old.item, &item), stamp)?;
                 }
                 self.added.insert(id);
                 self.write(item, (stamp, is_copy), copy)
@@ -530,6 +540,9 @@ impl<'a> PendingEntry<'a> {
                 return Ok(false);
             }
             self.end((slot, &row), row.item.armed().map(|_| Ending::Abandoned), change)?;
+            if matches!(removal, Removal::Channel(_)) {
+                self.note_disarmed(&row)?;
+            }
         }
         if let Some(next) = next {
             change.progress = next;

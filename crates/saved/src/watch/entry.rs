@@ -145,7 +145,7 @@ impl Entry {
         self.rows.iter().any(|(slot, row)| match row {
             None => !table.tombstones.contains(*slot),
             Some(Row { item, .. }) => match Kind::of(item) {
-                Some(kind) => kind == Kind::Arming,
+                Some(kind) => kind == Kind::Arming && !arms,
                 None => matches!(item, Item::Tombstone(..) | Item::Hold(_)) && !arms,
             },
         })

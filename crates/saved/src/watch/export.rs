@@ -142,7 +142,7 @@ impl WatchChange {
                     Removal::Watch(coin) => Some((Subject::Watch(coin), Wish::End)),
                     Removal::Armed(txid) => Some((Subject::Tx(txid), Wish::End)),
                     Removal::Channel(funding) => Some((Subject::Channel(funding), Wish::End)),
-                    Removal::Claims(..) => None,
+                    Removal::Claims(..) | Removal::Copies(..) => None,
                 },
                 Item::HandOver(_) | Item::Hold(_) => None,
             };

@@ -26,7 +26,10 @@ impl WatchChange {
                 Item::Tombstone(Removal::Armed(txid), _) => What::Abandon(*txid),
                 Item::Tombstone(Removal::Channel(funding), _) => What::Disarm(*funding),
                 Item::Watch(..)
-                | Item::Tombstone(Removal::Watch(_) | Removal::Claims(..), _)
+                | Item::Tombstone(
+                    Removal::Watch(_) | Removal::Claims(..) | Removal::Copies(..),
+                    _,
+                )
                 | Item::HandOver(_)
                 | Item::Hold(_) => {
                     return None;

@@ -18,7 +18,6 @@ use crate::StorageError;
 use crate::calls::Calls;
 use crate::context::Context;
 use crate::reconciler::Reconciler;
-use crate::record::is_justice;
 use crate::records::Records;
 
 /// About 2 ms, since nearly all are only read.
@@ -55,8 +54,7 @@ impl Watcher {
             // A close that is due must not get ahead of the call that ends it.
             if !table.fired.contains(slot)
                 && !armed.lacks_awaited_parent(cx.pool, cx.chain)
-                && let Ok(arming) = armed.open()
-                && is_justice(arming.all_txs(), (&armed.awaited, armed.funding), Some(&armed.memo))
+                && armed.is_justice()
                 && waking
                     .check(slot, &mut Parts { table, scan, changes, calls, reconciler }, cx)
                     .is_err()

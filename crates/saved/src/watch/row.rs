@@ -105,6 +105,8 @@ pub(super) enum Removal {
     Channel(OutPoint),
     /// Those that [claim](super::claims) the slot with this key by a lower sequence, whatever their stamps.
     Claims(Txid, u64),
+    /// The copies of one armed row, by its lowest txid and the start of its id.
+    Copies(Txid, u64),
 }
 
 /// Says that the state with this sequence [may be public](super::shown).
@@ -298,9 +300,17 @@ impl Item {
     pub fn removals(&self) -> impl Iterator<Item = Removal> {
         let of_armed = self.armed().into_iter().flat_map(|armed| {
             let by_txid = armed.txids.iter().copied().map(Removal::Armed);
-            by_txid.chain(armed.funding.map(Removal::Channel))
+            by_txid.chain(armed.funding.map(Removal::Channel)).chain([armed.copies()])
         });
         of_armed.chain(self.watched().map(Removal::Watch))
+    }
+}
+
+impl Armed {
+    /// The removal that covers no row with other transactions.
+    pub(super) fn copies(&self) -> Removal {
+        let id = Reader::new(self.id().as_ref()).u64().expect("an id has 32 bytes");
+        Removal::Copies(*self.txids.iter().min().expect("an arming is checked"), id)
     }
 }
 
@@ -308,7 +318,7 @@ impl Removal {
     pub fn subject(self) -> Subject {
         match self {
             Self::Watch(coin) | Self::Channel(coin) => Subject::Coin(coin),
-            Self::Armed(txid) | Self::Claims(txid, _) => Subject::Tx(txid),
+            Self::Armed(txid) | Self::Claims(txid, _) | Self::Copies(txid, _) => Subject::Tx(txid),
         }
     }
 
@@ -376,6 +386,9 @@ impl Item {
             Self::Tombstone(Removal::Claims(key, sequence), _) => {
                 key.write(bytes.u8(flag | 8)).u64(*sequence)
             }
+            Self::Tombstone(Removal::Copies(txid, id), _) => {
+                txid.write(bytes.u8(flag | 10)).u64(*id)
+            }
             Self::HandOver(store) => store.write(bytes.u8(flag | 6)),
             Self::Hold(hold) => hold.write(bytes.u8(flag | 9)),
         };
@@ -408,6 +421,7 @@ impl Codec for Stamped {
             }
             8 => Item::Tombstone(Removal::Claims(reader.txid()?, reader.u64()?), owner),
             9 => Item::Hold(Codec::read(reader)?),
+            10 => Item::Tombstone(Removal::Copies(reader.txid()?, reader.u64()?), owner),
             _ => return Err(WireError::Invalid("kind of row")),
         };
         if kind & HAS_ACCOUNT != 0 {

@@ -31,7 +31,9 @@ impl Kind {
     pub fn of(item: &Item) -> Option<Self> {
         match item {
             Item::Tombstone(Removal::Watch(_), _) => Some(Self::Watch),
-            Item::Tombstone(Removal::Armed(_) | Removal::Channel(_), _) => Some(Self::Arming),
+            Item::Tombstone(Removal::Armed(_) | Removal::Channel(_) | Removal::Copies(..), _) => {
+                Some(Self::Arming)
+            }
             _ => None,
         }
     }

@@ -3,6 +3,7 @@
 mod deadlines;
 mod endings;
 mod forks;
+mod former;
 mod holds;
 mod leaving;
 mod losses;

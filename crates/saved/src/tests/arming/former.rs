@@ -1,0 +1,101 @@
+//! A backup may have a row from before a repeat gave it a slot or a funding.
+
+use super::*;
+use crate::{Claim, Memo};
+
+fn state(number: u64) -> Tx {
+    spend(&[coin(0)], 1_000 + number).lock_time(100).build()
+}
+
+fn unnamed(tx: &Tx) -> Arming {
+    Arming { funding: None, ..package(tx) }
+}
+
+impl Rig {
+    fn arm_state(&mut self, arming: Arming, sequence: u64) {
+        let mut armed = arming.vet(&self.pool, &self.chain).unwrap().unwrap();
+        let claim = Some(Claim { slot: "channel".parse().unwrap(), sequence });
+        armed.annotate(Memo { claim, ..Memo::default() });
+        self.change(WatchChange::arm(armed));
+    }
+
+    fn lose_armed_rows(&mut self) {
+        let backup = self.backup();
+        let mut snapshot = self.saved.snapshot();
+        snapshot.sort();
+        let is_armed = |place| snapshot.read_watches(place).unwrap().unwrap().armed.is_some();
+        let kept = Vec::from_iter((0..backup.len()).filter(|place| !is_armed(*place)));
+        let is_leader = self.log.is_some();
+        *self =
+            Self { now: self.now, audit: None, ..if is_leader { Self::leader() } else { rig() } };
+        self.restore(&Vec::from_iter(kept.into_iter().map(|place| backup[place].clone())));
+    }
+}
+
+fn rigs() -> [Rig; 2] {
+    lone_and_leader().map(|rig| Rig { audit: None, ..rig })
+}
+
+#[test]
+fn a_state_from_before_its_slot_stays_ended_in_a_restore_and_a_merge() {
+    for (mut rig, mut other) in rigs().into_iter().zip(rigs()) {
+        rig.arm(unnamed(&state(41)));
+        let old = rig.backup();
+        other.restore(&old);
+        rig.arm_state(unnamed(&state(41)), 41);
+        rig.restore(&old);
+        assert_eq!((rig.rows().1, rig.state(&state(41))), (1, Some(Armed)));
+        rig.arm_state(unnamed(&state(42)), 42);
+        rig.restart();
+        rig.restore(&old);
+        other.restore(&rig.backup());
+        for rig in [&mut rig, &mut other] {
+            assert_eq!(rig.rows().1, 1);
+            assert_eq!([41, 42].map(|it| rig.state(&state(it))), [None, Some(Armed)]);
+        }
+    }
+}
+
+#[test]
+fn a_close_without_a_slot_is_not_restored_beside_a_later_state_of_its_channel() {
+    for (mut old, mut new) in rigs().into_iter().zip(rigs()) {
+        old.arm(unnamed(&state(41)));
+        new.now = old.now + Duration::from_secs(60);
+        new.arm_state(package(&state(42)), 42);
+        new.restore(&old.backup());
+        assert_eq!([41, 42].map(|it| new.state(&state(it))), [None, Some(Armed)]);
+    }
+}
+
+#[test]
+fn a_disarmed_record_from_before_its_funding_stays_ended_and_takes_no_other_with_it() {
+    for tx in [state(41), justice(1_000).outputs(2).build()] {
+        for mut rig in rigs() {
+            let child = spend(&[Utxo::of(&tx, 0)], 1_000).build();
+            rig.arm(Arming { txs: vec![tx.clone(), child.clone()], ..unnamed(&tx) });
+            rig.arm(unnamed(&tx));
+            let old = rig.backup();
+            rig.arm(package(&tx));
+            rig.change(disarm());
+            assert_eq!(rig.rows().1, 1);
+            rig.lose_armed_rows();
+            rig.restore(&old);
+            assert_eq!((rig.rows().1, rig.state(&child)), (1, Some(Armed)));
+        }
+    }
+}
+
+#[test]
+fn a_justice_from_before_its_funding_is_restored_if_the_later_copy_is_lost() {
+    for mut rig in rigs() {
+        let justice = justice(1_000).build();
+        rig.arm(unnamed(&justice));
+        let old = rig.backup();
+        rig.arm(package(&justice));
+        rig.lose_armed_rows();
+        rig.restore(&old);
+        assert!(rig.relay(&[&cheat()]));
+        rig.finish();
+        assert_eq!(rig.state(&justice), Some(Pooled));
+    }
+}
