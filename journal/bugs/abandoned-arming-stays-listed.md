@@ -1,15 +1,11 @@
 # abandoned-arming-stays-listed
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a model's random histories of a group under power cuts and partitions
 - **Cases:** `abandoned_arming_is_not_listed_while_its_row_stays`
-- **Tests:** none
-
-## Known issue
-
-If a leader changes or a write fails during `abandonpackage`, `listarmed` can go on listing that record for a while. Go by its status.
+- **Tests:** `an_abandoned_row_that_a_failed_write_has_left_is_not_listed_and_gets_its_tombstone`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ Reads are to show every acknowledged change.
 ## Cause
 
 The abandonment's reply stands whatever becomes of the change that clears its rows away (`clear_away` in `crates/saved/src/watch/changes.rs`). A status asks whether a later call has ended the row, and `armed_page.rs` does not. By reading, a row that is cleared later gets no tombstone.
+
+## Fix
+
+Every listing of armed rows leaves out one that has a later abandonment. A row that the node clears away later gets [the tombstone of its copies](restore-revives-a-state-from-before-its-slot.md).
+
+## Cost
+
+One look at the index in memory for each listed transaction.

@@ -1,15 +1,11 @@
 # first-state-escapes-the-check-of-timed-spends
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on armed records
 - **Cases:** `a_second_timed_spend_is_refused_however_early_the_first_was_armed`
-- **Tests:** none
-
-## Known issue
-
-A timed close that was armed before its funding existed does not stop a second one without a slot. Use slots.
+- **Tests:** `a_timed_close_from_before_its_funding_existed_stops_a_second`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A channel's first state is armed as a timed close before its funding is sent, as
 
 ## Cause
 
-`saved/src/watch/claims.rs` and `:123` go by the parents that were missing at the arming, and not by those that are missing now. Proven by the control. Ask for the present ones. f7429a71 has no such check.
+`watch/claims.rs` went by the parents that were missing at the arming, and not by those that are missing now. f7429a71 has no such check.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+An armed record counts as timed once the parents that it awaited are pooled or confirmed.
+
+## Cost
+
+None. Two states that are both armed before their funding exists still need a slot, since nothing tells them from two justices.

@@ -92,7 +92,7 @@ impl Saved {
 
     /// A page of the armed records.
     pub fn armed_page(&self, query: ArmedQuery) -> Result<ArmedPage, StorageError> {
-        self.watcher.armed_page(query, &self.reconciler.records.store)
+        self.watcher.armed_page(query, &self.reconciler.records)
     }
 
     /// That of the latest armed record that holds `txid`, unless the `ordinary` one is the same package, or a wallet's

@@ -143,7 +143,7 @@ impl Saved {
             let start = after.and_then(|it| it.checked_sub(ARMED)).unwrap_or(0) as u32;
             let wanted = (start, limit.saturating_sub(records.len()));
             let (page, held) =
-                self.watcher.at_risk((price.into(), viewer), wanted, &reconciler.records.store)?;
+                self.watcher.at_risk((price.into(), viewer), wanted, &reconciler.records)?;
             let describe = |it| describe_armed(it, held.contains(&it.id()), price);
             records.extend(page.records.iter().filter_map(|(it, _)| describe(it)));
             cursor = page.next.map(|slot| ARMED | u128::from(slot));

@@ -7,7 +7,8 @@ use super::armed::Armed;
 use super::row::{Key, Row};
 use super::slots::RowSlot;
 use super::table::{Table, read};
-use crate::disk::Store;
+use crate::catalog::Entry;
+use crate::records::Records;
 use crate::{StorageError, Submitter, Timestamp};
 
 /// Each is one read of the disk, on the main loop.
@@ -39,7 +40,7 @@ pub struct ArmedPage {
     pub next: Option<u32>,
     /// How many there are from the start of this page on. It is not counted for a channel.
     pub total: usize,
-    /// The rows that were read, and that have fired or were not asked for.
+    /// The rows that were read, and that have fired, have ended or were not asked for.
     pub passed_over: usize,
     /// Those of the records.
     pub(super) slots: Vec<RowSlot>,
@@ -49,7 +50,7 @@ impl ArmedPage {
     pub(super) fn read(
         query: ArmedQuery,
         table: &Table,
-        store: &Store,
+        records: &Records,
     ) -> Result<Self, StorageError> {
         let (ArmedQuery { funding, txid, limit, .. }, start) = (query, RowSlot(query.start));
         let (slots, count): (Box<dyn Iterator<Item = RowSlot>>, _) = match (funding, txid) {
@@ -69,7 +70,7 @@ impl ArmedPage {
                 && txid.is_none_or(|txid| armed.txids.contains(&txid))
         };
         let slots = slots.filter(|slot| table.census.owner(*slot).is_shown_to(query.viewer));
-        let page = Self::of((slots, limit), is_wanted, table, store)?;
+        let page = Self::of((slots, limit), is_wanted, table, records)?;
         Ok(Self { total: count.saturating_sub(page.passed_over), ..page })
     }
 
@@ -78,11 +79,12 @@ impl ArmedPage {
         (mut slots, limit): (impl Iterator<Item = RowSlot>, usize),
         is_wanted: impl Fn(&Armed) -> bool,
         table: &Table,
-        store: &Store,
+        records: &Records,
     ) -> Result<Self, StorageError> {
         let (mut page, mut bytes, is_wanted) = (Self::default(), 0, |it: &&Armed| is_wanted(it));
         for slot in slots.by_ref().take(limit.min(MAX_RECORDS)) {
-            let row = read::<Row>(Key::Row(slot), store)?.filter(|_| !table.fired.contains(slot));
+            let row = read::<Row>(Key::Row(slot), &records.store)?
+                .filter(|row| !table.fired.contains(slot) && !is_abandoned(row, records));
             let Some((row, armed)) =
                 row.as_ref().and_then(|row| Some((row, row.item.armed().filter(is_wanted)?)))
             else {
@@ -98,4 +100,15 @@ impl ArmedPage {
         }
         Ok(Self { next: slots.next().map(|slot| slot.0), ..page })
     }
+}
+
+/// An abandonment is acknowledged whatever becomes of the change that clears its rows away.
+fn is_abandoned(row: &Row, records: &Records) -> bool {
+    let is_later = |entry: &Entry| {
+        entry.abandons(row.item.owner())
+            && records.catalog.is_committed(entry)
+            && entry.timestamp >= row.stamp
+    };
+    let mut txids = row.item.armed().into_iter().flat_map(|armed| &armed.txids);
+    txids.any(|txid| records.named(*txid, is_later).any(|found| found.is_ok()))
 }

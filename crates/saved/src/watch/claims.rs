@@ -202,8 +202,9 @@ impl<'a> Vetting<'a> {
         }
         for slot in slots {
             let row = read::<Row>(Key::Row(slot), store)?;
-            let other =
-                row.as_ref().and_then(|row| row.item.armed()).filter(|it| it.awaited.is_empty());
+            let is_timed =
+                |it: &&Armed| !it.lacks_awaited_parent(self.signs.pool, self.signs.chain);
+            let other = row.as_ref().and_then(|row| row.item.armed()).filter(is_timed);
             let Some((other, arming)) = other.and_then(|it| Some((it, it.open().ok()?))) else {
                 continue;
             };

@@ -191,7 +191,7 @@ impl<'a> PendingEntry<'a> {
                 Step::Show { slot, serial } => self.show((slot, serial), change).map(|()| true),
                 Step::End { slot, serial, ending } => match self.row_in(slot) {
                     Ok(Some(row)) if row.serial == serial => {
-                        self.end((slot, &row), ending, change).map(|()| true)
+                        self.end_by_itself((slot, &row), ending, change).map(|()| true)
                     }
                     other => other.map(|_| true),
                 },

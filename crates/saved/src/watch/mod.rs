@@ -220,8 +220,12 @@ impl Watcher {
         Ok(None)
     }
 
-    pub fn armed_page(&self, query: ArmedQuery, store: &Store) -> Result<ArmedPage, StorageError> {
-        ArmedPage::read(query, &self.table, store)
+    pub fn armed_page(
+        &self,
+        query: ArmedQuery,
+        records: &Records,
+    ) -> Result<ArmedPage, StorageError> {
+        ArmedPage::read(query, &self.table, records)
     }
 
     pub fn census(&self) -> &census::Census {
@@ -233,13 +237,13 @@ impl Watcher {
         &self,
         (price, viewer): (Priority, Option<Submitter>),
         (start, limit): (u32, usize),
-        store: &Store,
+        records: &Records,
     ) -> Result<(ArmedPage, BTreeSet<Txid>), StorageError> {
         let [held, stalled] = self.held(viewer, RowSlot(start)).map(|it| it.take(limit + 1));
         let held = BTreeSet::from_iter(held.chain(stalled));
         let under = self.table.census.under((price, viewer), RowSlot(start)).take(limit + 1);
         let slots = BTreeSet::from_iter(under.chain(held.iter().copied())).into_iter();
-        let page = ArmedPage::of((slots, limit), |_| true, &self.table, store)?;
+        let page = ArmedPage::of((slots, limit), |_| true, &self.table, records)?;
         let records = page.slots.iter().zip(&page.records).filter(|(slot, _)| held.contains(slot));
         let ids = records.map(|(_, (armed, _))| armed.id()).collect();
         Ok((page, ids))

@@ -1,7 +1,7 @@
-//! A backup may have a row from before a repeat gave it a slot or a funding.
+//! A backup may have a row from before a repeat gave it a slot or a funding, and a row may outlast its first terms.
 
 use super::*;
-use crate::{Claim, Memo};
+use crate::{ArmedQuery, BadClaim, Claim, Memo};
 
 fn state(number: u64) -> Tx {
     spend(&[coin(0)], 1_000 + number).lock_time(100).build()
@@ -98,4 +98,36 @@ fn a_justice_from_before_its_funding_is_restored_if_the_later_copy_is_lost() {
         rig.finish();
         assert_eq!(rig.state(&justice), Some(Pooled));
     }
+}
+
+#[test]
+fn a_timed_close_from_before_its_funding_existed_stops_a_second() {
+    let close = |fee_sat| package(&justice(fee_sat).lock_time(100).build());
+    for mut rig in rigs() {
+        rig.arm(close(1_000));
+        assert!(rig.relay(&[&cheat()]));
+        rig.mine(&[&cheat()]);
+        let second = rig.arming(close(2_000));
+        assert!(matches!(rig.change_after(None, second), Reply::Misarmed(BadClaim::Contested(..))));
+    }
+}
+
+#[test]
+fn an_abandoned_row_that_a_failed_write_has_left_is_not_listed_and_gets_its_tombstone() {
+    let (mut rig, justice) = (Rig { audit: None, ..rig() }, justice(1_000).build());
+    rig.arm(package(&justice));
+    let old = rig.backup();
+    let call = rig.call(Request::Abandon(justice.txid()));
+    rig.sync();
+    rig.is_disk_full = true;
+    assert!(matches!(rig.reply(call), Reply::Abandoned(Ok(()))));
+    let query = ArmedQuery { funding: None, txid: None, viewer: None, start: 0, limit: 9 };
+    assert_eq!((rig.rows().1, rig.saved.armed_page(query).unwrap().records.len()), (1, 0));
+
+    rig.is_disk_full = false;
+    rig.settle();
+    let rows = rig.backup().into_iter().filter(|bytes| WatchChange::import(bytes).is_some());
+    let mut other = Rig { audit: None, ..super::rig() };
+    other.restore(&Vec::from_iter(rows.chain(old)));
+    assert_eq!(other.rows().1, 0);
 }

@@ -7,8 +7,10 @@ use ferro_pool::blockers::Subject;
 
 use super::PendingEntry;
 use crate::watch::armed::Armed;
+use crate::watch::request::WatchChange;
 use crate::watch::row::{Item, Removal, Row};
-use crate::{StorageError, Timestamp};
+use crate::watch::slots::RowSlot;
+use crate::{Ending, StorageError, Timestamp};
 
 /// Below every row's stamp.
 const DORMANT: Timestamp = Timestamp(0);
@@ -38,12 +40,20 @@ impl PendingEntry<'_> {
         if found.is_empty() { Ok(()) } else { self.end_copies(armed, row.stamp) }
     }
 
-    /// Sees to it that no copy of a row returns with this stamp or a lower one.
-    pub(super) fn end_copies(
+    /// Ends a row without a call. An abandoned one is here because the change with its tombstone has failed.
+    pub(super) fn end_by_itself(
         &mut self,
-        armed: &Armed,
-        stamp: Timestamp,
+        (slot, row): (RowSlot, &Row),
+        ending: Option<Ending>,
+        change: &mut WatchChange,
     ) -> Result<(), StorageError> {
+        self.end((slot, row), ending, change)?;
+        let abandoned = row.item.armed().filter(|_| ending == Some(Ending::Abandoned));
+        abandoned.map_or(Ok(()), |armed| self.end_copies(armed, row.stamp))
+    }
+
+    /// Sees to it that no copy of a row returns with this stamp or a lower one.
+    fn end_copies(&mut self, armed: &Armed, stamp: Timestamp) -> Result<(), StorageError> {
         let tombstone = Item::Tombstone(armed.copies(), armed.owner);
         let held = self.copy_of(&tombstone)?;
         if !self.may_revert
