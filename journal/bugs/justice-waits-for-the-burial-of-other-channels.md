@@ -1,15 +1,11 @@
 # justice-waits-for-the-burial-of-other-channels
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on armed records
 - **Cases:** `a_justice_does_not_wait_for_the_burial_of_closed_channels`
-- **Tests:** none
-
-## Known issue
-
-A justice can be 15 s late in the block that buries millions of other armed states.
+- **Tests:** `a_justice_waits_for_no_burial`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A tower has 200 states for each of 15,000 channels, which all close honestly in 
 
 ## Cause
 
-By reading, and the growth fits. The alarms for burial put all 3 million rows into `woken` (saved/src/watch/waking.rs), where a row whose parent has come waits behind them in the order of slots (saved/src/watch/scan.rs, waking.rs). Put burials in a queue of their own, behind `woken`.
+The alarms for burial put all 3 million rows among the woken ones, where a row whose parent had come waited behind them in the order of slots.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+Burials have a queue of their own, behind every other check (`watch/alarms.rs`). A due row that was put off, as for its mark, now goes with the woken rows too.
+
+## Cost
+
+Buried rows end only once no other check waits.

@@ -1,15 +1,11 @@
 # timed-close-waits-for-a-walk-over-all-channels
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on armed records
 - **Cases:** `a_timed_close_fires_on_time_after_a_reorganization_or_a_restart`
-- **Tests:** none
-
-## Known issue
-
-With 900,000 armed channels, a timed close can be 20 s late after a restart or a reorganization.
+- **Tests:** `a_timed_close_waits_for_no_walk_after_a_reorganization_or_a_start`
 
 ## How it showed
 
@@ -17,8 +13,14 @@ A node has the brief's 900,000 channels, each with a timed close that is far off
 
 ## Cause
 
-By reading: Any reorganization moves every alarm into `unchecked_armed` (saved/src/watch/waking.rs), and a start puts every row there (saved/src/watch/table.rs). Rows then have no alarm until they are checked, in the order of their slots (waking.rs), at 20 µs each. Keep absolute locks' alarms through a reorganization, store each row's alarm with it, and check the nearest first.
+A reorganization dropped every alarm, and a start has none. Rows then had no alarm until they were checked, in the order of their slots, at 20 µs each.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+The walk goes nearest first (`watch/alarms.rs`): by the old alarms after a reorganization, and by the rows' lock times after a start, which has opened those rows anyway. Heights, times and all other rows take turns.
+
+Keeping the alarms through a reorganization was rejected: a far lock's alarm depends on the tip, so each reorganization would add one for good. Storing them would have changed the format.
+
+## Cost
+
+About 40 bytes for each timed row until the walk has passed it. After a start, rows with only relative locks are still checked in the order of their slots, though not behind the others.

@@ -25,6 +25,8 @@ use crate::wish::Particulars;
 const OVERHEAD_BYTES: usize = 96;
 /// A lock that is further off than this many blocks, or seconds, is looked at again then.
 const MAX_SLEEP: [u32; 2] = [1_440, 86_400];
+/// A lower lock time is a height.
+const FIRST_TIME: u32 = 500_000_000;
 /// The longest relative lock, in blocks.
 const MAX_DELAY: u32 = u16::MAX as u32;
 /// A row keeps so many earlier witnesses of a transaction: the lightest, and of equal ones the first.
@@ -264,6 +266,14 @@ impl Arming {
                 is_open(height, u32::MAX)
             })))
         }
+    }
+
+    /// The latest height that its lock times name, or else the latest time. That takes no look at the chain.
+    pub(super) fn absolute_lock(&self) -> Option<Lock> {
+        let first_rung = self.all_txs().take(self.txs.len() + 1);
+        let locks = first_rung.map(Tx::lock_time).filter(|at| *at > 0);
+        let at = locks.max_by_key(|at| (*at < FIRST_TIME, *at))?;
+        Some(if at < FIRST_TIME { Lock::Height(at) } else { Lock::MedianTime(at) })
     }
 
     fn package(&self, rung: usize) -> Vec<Tx> {

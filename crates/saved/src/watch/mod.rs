@@ -10,10 +10,11 @@
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`shown`], [`claims`], [`entry`], [`trimming`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
-//! | [`holds`], [`parents`], [`deadline`], [`clearance`], [`waking`], [`unapplied`], [`leaving`], [`removal`], [`ended`] | Firing and ending armed rows. |
+//! | [`holds`], [`parents`], [`deadline`], [`clearance`], [`alarms`], [`waking`], [`unapplied`], [`leaving`], [`removal`], [`ended`] | Firing and ending armed rows. |
 //! | [`armed_page`] | Listing them. |
 
 mod adoption;
+mod alarms;
 mod armed;
 mod armed_page;
 mod bumps;

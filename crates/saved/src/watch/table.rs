@@ -6,7 +6,7 @@ use ferro_chain::{ChainView, OutPoint, Txid, prefetch};
 use ferro_pool::blockers::Subject;
 use ferro_wire::WireError;
 
-use super::armed::Armed;
+use super::armed::{Armed, Lock};
 use super::census::Census;
 use super::codec::Codec;
 use super::row::{BlockId, Finding, Head, Hold, Item, Key, Mark, Own, Removal, Row, Shown, Size};
@@ -68,6 +68,8 @@ pub(super) struct Table {
     pub unchecked: RowSlotSet,
     /// The same for armed rows, which no listing waits for.
     pub unchecked_armed: RowSlotSet,
+    /// The absolute locks of rows that have come or were loaded since the [alarms](super::alarms) last looked.
+    pub new_locks: BTreeMap<RowSlot, Lock>,
     /// Armed rows whose parents may just have come. They go before all else.
     pub woken: RowSlotSet,
     /// Those that sleep on although their awaited parents have come. Every start checks them again.
@@ -133,6 +135,7 @@ impl Table {
             findings,
             unchecked,
             unchecked_armed,
+            new_locks: BTreeMap::new(),
             woken,
             fired,
             ending,
@@ -370,6 +373,7 @@ impl Table {
             }
         }
         self.tombstones_by_age.count(slot, row, false);
+        self.new_locks.remove(&slot);
         self.census.count(slot, &row.item, false);
         let Self { watches, tombstones, listeners, claimants, .. } = self;
         [watches, tombstones, listeners, claimants].into_iter().for_each(|set| set.remove(slot));
@@ -468,6 +472,7 @@ impl Table {
                 let may_contest = armed.awaited.is_empty() || armed.memo.claim.is_some();
                 if let Some(Ok(arming)) = may_contest.then(|| armed.open()) {
                     self.listen(slot, arming.coins().map(Subject::Coin));
+                    self.new_locks.extend(arming.absolute_lock().map(|lock| (slot, lock)));
                 }
             }
             Item::Tombstone(..) => {

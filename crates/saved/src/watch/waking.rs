@@ -15,6 +15,7 @@ use ferro_pool::blockers::Subject;
 use ferro_wire::Moment;
 
 use super::adoption::is_needless;
+use super::alarms::Alarms;
 use super::armed::{Arming, Lock};
 use super::changes::Changes;
 use super::clearance::{Clearance, Trace, is_sure};
@@ -44,8 +45,7 @@ const CHECKS_PER_SLICE: usize = 512;
 const PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) struct Waking {
-    /// By the height, and by the median time, at which they are due.
-    alarms: [BTreeSet<(u32, RowSlot)>; 2],
+    alarms: Alarms,
     /// Where and when the round through the ending rows goes on.
     round: (RowSlot, Moment),
     keep_blocks: u32,
@@ -72,31 +72,18 @@ impl Waking {
         Self { alarms, round, keep_blocks, held_until, put_off, contests, clearance }
     }
 
-    /// After a reorganization, any lock may end sooner, and any funding be unspent.
     pub fn handle_tip_change(
         &mut self,
         is_reorganization: bool,
         table: &mut Table,
         chain: &dyn ChainView,
     ) {
-        let tip = chain.tip();
-        for (alarms, now) in self.alarms.iter_mut().zip([tip.height, tip.median_time]) {
-            let later = alarms.split_off(&(now, RowSlot::END));
-            std::mem::replace(alarms, later)
-                .into_iter()
-                .for_each(|(_, slot)| table.woken.insert(slot));
-            if is_reorganization {
-                std::mem::take(alarms)
-                    .into_iter()
-                    .for_each(|(_, slot)| table.unchecked_armed.insert(slot));
-            }
-        }
+        self.alarms.ring(chain.tip(), is_reorganization, table);
     }
 
     pub fn poll_timeout(&self, table: &Table) -> Moment {
-        let has_checks = !table.woken.is_empty() || !table.unchecked_armed.is_empty();
         let moments = [
-            has_checks.then_some(self.held_until),
+            self.alarms.has_checks(table).then_some(self.held_until),
             Some(self.clearance.poll_timeout().max(self.held_until)),
             (!table.ending.is_empty()).then_some(self.round.1),
             self.put_off.0.first().map(|_| self.put_off.1.max(self.held_until)),
@@ -114,12 +101,12 @@ impl Waking {
         if self.put_off.1 <= now {
             let (slots, _) =
                 std::mem::replace(&mut self.put_off, (BTreeSet::new(), now + PAUSE / 2));
-            slots.into_iter().for_each(|slot| parts.table.doubt(slot));
+            slots.into_iter().for_each(|slot| parts.table.woken.insert(slot));
         }
+        self.alarms.take_new_locks(parts.table);
         let chain = cx.chain;
         for _ in (0..CHECKS_PER_SLICE).take_while(|_| allowance.is_left(chain)) {
-            let Table { woken, unchecked_armed, .. } = parts.table;
-            let Some(slot) = woken.pop_first().or_else(|| unchecked_armed.pop_first()) else {
+            let Some(slot) = self.alarms.next_check(parts.table) else {
                 return parts.scan.closings.clear();
             };
             if !parts.table.fired.contains(slot) && self.check(slot, parts, cx).is_err() {
@@ -220,8 +207,7 @@ impl Waking {
         (is_held || lock.is_some()).then(|| self.clearance.forget(slot));
         match lock {
             Some(_) if is_awaiting => {}
-            Some(Lock::Height(height)) => _ = self.alarms[0].insert((height, slot)),
-            Some(Lock::MedianTime(time)) => _ = self.alarms[1].insert((time, slot)),
+            Some(lock) => self.alarms.set(lock, slot),
             None if is_held => {}
             None if parents.is_unjudged
                 || parts.calls.is_ending(&fired, parts.reconciler, cx)
@@ -347,7 +333,7 @@ impl Waking {
         }
         match self.buried_at(block) {
             height if height <= cx.tip_height() => parts.table.ending.insert(slot),
-            height => _ = self.alarms[0].insert((height, slot)),
+            height => self.alarms.set_burial(height, slot),
         }
         true
     }

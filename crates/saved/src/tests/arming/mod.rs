@@ -18,6 +18,7 @@ mod shown;
 mod slots;
 mod stamps;
 mod telling;
+mod waking;
 
 use super::calls::lone;
 use super::copies::rig;
