@@ -8,20 +8,16 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-815 of 924 are fixed, and 10 are physical limits.
+823 of 924 are fixed, and 10 are physical limits.
 
 ## Open
 
-- A lone node that is killed just after `abandonarmed` can lose a justice of that channel which had already fired. Leave the other states to end by themselves. ([Details](abandonarmed-and-a-kill-lose-a-fired-justice.md))
-- If a group's leader dies just after a justice has fired, and the next lacks the cheat, `abandonarmed` ends that justice although its status was `pooled`. Leave the other states to end by themselves. ([Details](new-leader-disarms-a-fired-justice.md))
 - Between a loss and its restore, a package that is sent again can end a new arming for good. Arm again after the restore. ([Details](resent-package-ends-an-arming-before-the-restore.md))
 - After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
 - A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
 - One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
 - At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
-- A restore can revive a disarmed record that was backed up before it was given its `funding`. ([Details](restore-revives-a-record-from-before-its-funding.md))
-- A restore can revive a revoked state that was backed up before it was given its slot. ([Details](restore-revives-a-state-from-before-its-slot.md))
 - Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
@@ -56,11 +52,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
 - Stopping Core Lightning can leave its last penalties unarmed. ([Details](clean-stop-leaves-a-penalty-unarmed.md))
 - A relay that starts with its upstream can lack much of the builders' pool for minutes. ([Details](fed-relay-misses-what-its-upstream-syncs.md))
-- A timed close that was armed before its funding existed does not stop a second one without a slot. Use slots. ([Details](first-state-escapes-the-check-of-timed-spends.md))
 - What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
 - While a group's leader lacks a block that its gateway has shown, every `submitladder` gets -20, but the gateway's `/health` is 200. The members still send the ladder to the builders, so repeat the call. ([Details](gateway-is-healthy-while-its-leader-is-behind.md))
 - While a group cannot commit, Core Lightning's close gets no child. ([Details](group-in-doubt-leaves-a-close-without-a-child.md))
-- A justice can be 15 s late in the block that buries millions of other armed states. ([Details](justice-waits-for-the-burial-of-other-channels.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
@@ -74,11 +68,9 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
-- With 900,000 armed channels, a timed close can be 20 s late after a restart or a reorganization. ([Details](timed-close-waits-for-a-walk-over-all-channels.md))
 - Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
 - Among tens of thousands of parked calls, a few are never adopted. Repeat each call that got -20. ([Details](unrelated-record-voids-a-parked-close.md))
 - One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again. ([Details](lost-bump-leaves-nothing-offered.md))
-- If a leader changes or a write fails during `abandonpackage`, `listarmed` can go on listing that record for a while. Go by its status. ([Details](abandoned-arming-stays-listed.md))
 - One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
 - If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
 - With `--config` or `--dir`, a command ignores `--auth` and acts as the operator. To act for an account, name the server by `--url`. ([Details](command-ignores-its-auth.md))
@@ -116,7 +108,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 | Bug | Rank | Kind | State |
 |---|--:|---|---|
-| [abandonarmed-and-a-kill-lose-a-fired-justice](abandonarmed-and-a-kill-lose-a-fired-justice.md) | 1 | lost data | **open** |
+| [abandonarmed-and-a-kill-lose-a-fired-justice](abandonarmed-and-a-kill-lose-a-fired-justice.md) | 1 | lost data | fixed |
 | [abandonarmed-ends-a-groups-fired-justice](abandonarmed-ends-a-groups-fired-justice.md) | 1 | lost data | fixed |
 | [abandonarmed-ends-a-later-arming](abandonarmed-ends-a-later-arming.md) | 1 | lost data | fixed |
 | [abandoned-bump-takes-a-live-records-parent](abandoned-bump-takes-a-live-records-parent.md) | 1 | lost data | fixed |
@@ -161,7 +153,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
-| [new-leader-disarms-a-fired-justice](new-leader-disarms-a-fired-justice.md) | 1 | lost data, wrong answer | **open** |
+| [new-leader-disarms-a-fired-justice](new-leader-disarms-a-fired-justice.md) | 1 | lost data, wrong answer | fixed |
 | [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | fixed |
 | [old-data-directory-passes-for-complete](old-data-directory-passes-for-complete.md) | 1 | lost data | fixed |
 | [old-directory-overwrites-its-later-backup](old-directory-overwrites-its-later-backup.md) | 1 | lost data | fixed |
@@ -380,8 +372,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | fixed |
 | [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | fixed |
 | [restore-publishes-a-revoked-state](restore-publishes-a-revoked-state.md) | 1 | broken promise | fixed |
-| [restore-revives-a-record-from-before-its-funding](restore-revives-a-record-from-before-its-funding.md) | 1 | broken promise | **open** |
-| [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | **open** |
+| [restore-revives-a-record-from-before-its-funding](restore-revives-a-record-from-before-its-funding.md) | 1 | broken promise | fixed |
+| [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | fixed |
 | [returning-group-publishes-a-state-revoked-at-its-stand-in](returning-group-publishes-a-state-revoked-at-its-stand-in.md) | 1 | broken promise | fixed |
 | [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [revoked-state-leaves-a-close-without-a-child](revoked-state-leaves-a-close-without-a-child.md) | 1 | broken promise | fixed |
@@ -653,7 +645,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [fed-relay-misses-what-its-upstream-syncs](fed-relay-misses-what-its-upstream-syncs.md) | 2 | broken promise | **open** |
 | [few-receipts-alert-needs-a-courier](few-receipts-alert-needs-a-courier.md) | 2 | broken promise | fixed |
 | [first-block-passes-over-rescues](first-block-passes-over-rescues.md) | 2 | broken promise | fixed |
-| [first-state-escapes-the-check-of-timed-spends](first-state-escapes-the-check-of-timed-spends.md) | 2 | broken promise | **open** |
+| [first-state-escapes-the-check-of-timed-spends](first-state-escapes-the-check-of-timed-spends.md) | 2 | broken promise | fixed |
 | [follower-pays-a-ladder-that-its-log-has-ended](follower-pays-a-ladder-that-its-log-has-ended.md) | 2 | broken promise | fixed |
 | [full-builders-make-rescues-late](full-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [full-disk-cannot-free-itself](full-disk-cannot-free-itself.md) | 2 | broken promise | fixed |
@@ -673,7 +665,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [junk-starves-a-gossip-link](junk-starves-a-gossip-link.md) | 2 | broken promise | fixed |
 | [junk-starves-a-link-off-the-routes](junk-starves-a-link-off-the-routes.md) | 2 | broken promise | fixed |
 | [junked-rescues-never-pass-a-full-builder](junked-rescues-never-pass-a-full-builder.md) | 2 | broken promise | fixed |
-| [justice-waits-for-the-burial-of-other-channels](justice-waits-for-the-burial-of-other-channels.md) | 2 | broken promise | **open** |
+| [justice-waits-for-the-burial-of-other-channels](justice-waits-for-the-burial-of-other-channels.md) | 2 | broken promise | fixed |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
 | [ladder-waits-for-one-that-no-builder-holds](ladder-waits-for-one-that-no-builder-holds.md) | 2 | broken promise | fixed |
 | [large-parcel-stops-at-a-refusing-builder](large-parcel-stops-at-a-refusing-builder.md) | 2 | broken promise | fixed |
@@ -747,7 +739,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [starved-relay-stays-on-one-block](starved-relay-stays-on-one-block.md) | 2 | broken promise | fixed |
 | [strangers-close-a-private-handshake](strangers-close-a-private-handshake.md) | 2 | broken promise | **open** |
-| [timed-close-waits-for-a-walk-over-all-channels](timed-close-waits-for-a-walk-over-all-channels.md) | 2 | broken promise | **open** |
+| [timed-close-waits-for-a-walk-over-all-channels](timed-close-waits-for-a-walk-over-all-channels.md) | 2 | broken promise | fixed |
 | [tombstones-use-up-the-reserve](tombstones-use-up-the-reserve.md) | 2 | broken promise | fixed |
 | [unborn-anchor-cuts-off-its-wallet](unborn-anchor-cuts-off-its-wallet.md) | 2 | broken promise | **open** |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
@@ -779,7 +771,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [stranger-silences-a-plea](stranger-silences-a-plea.md) | 3 | security | fixed |
 | [strangers-share-the-payments-line](strangers-share-the-payments-line.md) | 3 | security | fixed |
 | [unchecked-branch-empties-a-pruned-relay](unchecked-branch-empties-a-pruned-relay.md) | 3 | crash or hang, security | fixed |
-| [abandoned-arming-stays-listed](abandoned-arming-stays-listed.md) | 3 | wrong answer | **open** |
+| [abandoned-arming-stays-listed](abandoned-arming-stays-listed.md) | 3 | wrong answer | fixed |
 | [abandonment-misses-a-package-after-many-restarts](abandonment-misses-a-package-after-many-restarts.md) | 3 | wrong answer | fixed |
 | [abandonment-of-an-armed-record-misjudges-its-batch](abandonment-of-an-armed-record-misjudges-its-batch.md) | 3 | wrong answer | fixed |
 | [account-keeps-the-operators-status-failing](account-keeps-the-operators-status-failing.md) | 3 | wrong answer | **open** |

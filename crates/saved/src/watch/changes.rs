@@ -13,7 +13,6 @@ use super::codec::Codec;
 use super::draft::{PendingEntry, Quota};
 use super::entry::{Entry, Removals, Replaced};
 use super::lateness::is_overtaken;
-use super::leaving::unwritten_firings;
 use super::request::{Source, Step, WatchChange};
 use super::row::Stamped;
 use super::slots::RowSlot;
@@ -211,7 +210,7 @@ impl Changes {
             }
             None => match entry
                 .replaced(table, &records.store)
-                .and_then(|replaced| Ok((replaced, unwritten_firings(&entry, table, records)?)))
+                .and_then(|replaced| Ok((replaced, entry.unwritten_firings(table, records)?)))
             {
                 Ok((replaced, firings)) => {
                     let firings = firings.into_iter().map(|(key, bytes)| (key, Some(bytes)));

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ferro_chain::ChainView;
+use ferro_pool::blockers::Subject;
 
 use super::codec::{Codec, codec_of_fields};
 use super::ended::EndedRow;
@@ -15,6 +16,7 @@ use super::slots::RowSlot;
 use super::table::{Table, missing, read};
 use super::tombstones::Kind;
 use crate::disk::Store;
+use crate::records::Records;
 use crate::{Ending, StorageError};
 
 const PIECE_BYTES: usize = 128 << 10;
@@ -133,6 +135,26 @@ impl Entry {
             std::iter::repeat_n((Key::Row(slot).number(), row.map(Row::encode)), times)
         });
         rows.chain([(Key::Head.number(), Some(self.head.encode()))]).collect()
+    }
+
+    /// What the background has yet to write of the records whose fired rows it removes at a lone node.
+    pub fn unwritten_firings(
+        &self,
+        table: &Table,
+        Records { catalog, store, .. }: &Records,
+    ) -> Result<Vec<(u64, Vec<u8>)>, StorageError> {
+        let mut keys = BTreeSet::new();
+        for (slot, _) in
+            self.rows.iter().filter(|(at, row)| row.is_none() && table.fired.contains(*at))
+        {
+            let row = read::<Row>(Key::Row(*slot), store)?;
+            let txids =
+                row.iter().filter_map(|row| row.item.armed()).flat_map(|armed| &armed.txids);
+            let holders = txids.flat_map(|txid| catalog.candidates(Subject::Tx(*txid)));
+            keys.extend(holders.filter(|(_, it)| it.was_armed).flat_map(|(_, it)| it.keys()));
+        }
+        let put = |key| Some((key, store.unwritten(key)?.to_vec()));
+        Ok(keys.into_iter().filter_map(put).collect())
     }
 
     /// Whether it may use the room that a full disk keeps for endings. The first state of a slot ends nothing, and

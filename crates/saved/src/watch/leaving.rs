@@ -1,24 +1,18 @@
 //! A disarming leaves what has fired, though only a row may stand for that.
 //!
 //! So it begins only once the channel's due justices have fired in this run, since a client may have seen them fire in
-//! another. A leader then logs the fired records first, and a lone node writes them with the removal of their rows.
-
-use std::collections::BTreeSet;
-
-use ferro_pool::blockers::Subject;
+//! another. A leader then logs the fired records first, and a lone node
+//! [writes them](super::entry::Entry::unwritten_firings) with the removal of their rows.
 
 use super::Watcher;
-use super::entry::Entry;
 use super::request::WatchChange;
-use super::row::{Item, Key, Removal, Row};
+use super::row::{Item, Removal};
 use super::slots::RowSlot;
-use super::table::{Table, read};
+use super::table::Table;
 use super::waking::Parts;
-use crate::StorageError;
 use crate::calls::Calls;
 use crate::context::Context;
 use crate::reconciler::Reconciler;
-use crate::records::Records;
 
 /// About 2 ms, since nearly all are only read.
 const ROWS_PER_SLICE: usize = 1_024;
@@ -67,23 +61,4 @@ impl Watcher {
         }
         leaving.is_empty()
     }
-}
-
-/// What the background has yet to write of the records whose fired rows a lone node's `entry` removes.
-pub(super) fn unwritten_firings(
-    entry: &Entry,
-    table: &Table,
-    Records { catalog, store, .. }: &Records,
-) -> Result<Vec<(u64, Vec<u8>)>, StorageError> {
-    let mut keys = BTreeSet::new();
-    for (slot, _) in
-        entry.rows.iter().filter(|(at, row)| row.is_none() && table.fired.contains(*at))
-    {
-        let row = read::<Row>(Key::Row(*slot), store)?;
-        let txids = row.iter().filter_map(|row| row.item.armed()).flat_map(|armed| &armed.txids);
-        let holders = txids.flat_map(|txid| catalog.candidates(Subject::Tx(*txid)));
-        keys.extend(holders.filter(|(_, it)| it.was_armed).flat_map(|(_, it)| it.keys()));
-    }
-    let put = |key| Some((key, store.unwritten(key)?.to_vec()));
-    Ok(keys.into_iter().filter_map(put).collect())
 }
