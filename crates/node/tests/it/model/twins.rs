@@ -181,6 +181,8 @@ impl Twins {
             exports.shuffle(rng);
         }
         exports.iter().for_each(|bytes| assert!(self.call(import_call(bytes)), "an import fails"));
+        // No wallet here revokes a close, so the operator releases those that are held.
+        assert!(self.call(Call::Vouch { releases: true }), "the release fails");
     }
 
     fn restart(&mut self, rng: &mut SmallRng, meanwhile: impl FnOnce(&mut History)) {

@@ -65,7 +65,8 @@ impl World {
         self.tell(format!("the store is {}", loss.as_str()));
         self.is_fenced |= copy.is_fenced;
         let (rig, disk) = (&mut self.store, MemorySaved::from_iter(copy.values));
-        disk.apply((0..copy.position).map(|_| (u64::MAX - 9, None)));
+        // A real store is never at position 0, which stands for a loss that a running node has found.
+        disk.apply((0..=copy.position).map(|_| (u64::MAX - 9, None)));
         disk.raise_ceiling(rig.disk.ceiling());
         rig.disk = Arc::new(disk);
         self.channels.iter_mut().for_each(Channel::handle_loss);
