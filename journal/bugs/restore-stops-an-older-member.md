@@ -29,4 +29,4 @@ A ladder that is restored meanwhile has its rung as its goal, as at f7429a71, an
 
 ## Later
 
-A group now [upgrades in turn only from the release before](../group-level.md), so the code for such a member is gone. The cases run with d8508d99.
+A group now [upgrades in turn only from the release before](../group-level.md), so the code for such a member is gone. The cases run with d8508d99. Another store's backup is refused until the last member is upgraded, since an old leader would not hold its closes back.

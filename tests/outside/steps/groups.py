@@ -155,6 +155,12 @@ def role(member):
     return info(member).get("role")
 
 
+def one_that_leads(members):
+    """Has one of these take the lead, if another member has won the election."""
+    wait(lambda: "leader" in map(role, members) or members[0].claimlead(), "one of them to lead", 60)
+    return next(it for it in members if role(it) == "leader")
+
+
 def outcome(call):
     """The result, or the error."""
     try:

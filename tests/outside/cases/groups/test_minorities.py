@@ -3,7 +3,7 @@ import time
 
 from closes import LOCK_HEIGHT, arm_channel, channel_state, is_confirmed
 from ferro import Tx, coin
-from groups import Group, fee_at, info, ladder_that_all_have, outcome, role, state
+from groups import Group, fee_at, info, ladder_that_all_have, one_that_leads, outcome, role, state
 from harness import Net, happens, need, wait
 from operators import ALICE, WALLET, arm_state, gateway_for, start_members, timed_close
 from providers import Client, said, succeeds
@@ -89,8 +89,7 @@ def a_member_that_missed_the_upgrade_goes_on_when_it_returns(is_trigger: bool) -
             node.stop(), node.again().reaches(1)
             if is_trigger and node is not group.builder:
                 happens(lambda: outcome(node.resumegroup) is None, 10)  # noqa: B023
-        wait(lambda: "leader" in map(role, upgraded), "an upgraded leader", 60)
-        leader = group.leader_first(upgraded)[0]
+        leader = one_that_leads(upgraded)
         succeeds(said(lambda: leader.submitpackage([Tx([coin(1)], 2_000).hex], None, None, "invoice")))
         if is_trigger:
             with last_release():

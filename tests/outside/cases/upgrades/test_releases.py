@@ -12,7 +12,7 @@ from common import hexes
 from courier import metric
 from ferro import P2WPKH, Tx, coin
 from goals import FEES, anchor_ladders, leave_ladder
-from groups import Group, fee_at, info, is_success, outcome, point, role, rungs_of
+from groups import Group, fee_at, info, is_success, one_that_leads, outcome, point, role, rungs_of
 from harness import Net, happens, need, promise, wait
 from pages import ROOT
 from releases import last_release
@@ -118,8 +118,7 @@ def group_with_an_old_member():
         old, *upgraded = reversed(group.settled())
         for node in group.builder, *upgraded:
             node.stop(), node.again().reaches(1)
-        wait(lambda: "leader" in map(role, upgraded), "an upgraded leader", 60)
-        leader = group.leader_first(upgraded)[0]
+        leader = one_that_leads(upgraded)
         yield group
         index = info(leader)["applied"]
         promise(happens(lambda: info(old)["applied"] >= index, 10), f"the old member has stopped at {info(old)['applied']} of {index}")
@@ -146,6 +145,13 @@ def restore_beside_an_old_member(is_armed):
         else:
             source.accept(change), leave_ladder(source, [close], rungs, 100)
         done(packages(source, "backup", source.dir / "backup"))
+        early = packages(leader := group.leader_first()[0], "restore", source.dir / "backup")
+        promise(early.returncode and "upgraded" in early.stderr, f"beside an old member, the restore says {early.stderr}")
+        index = info(leader)["applied"]
+        promise(happens(lambda: all(info(it)["applied"] >= index for it in group.members), 10), "the old member has stopped")
+        for member in group.members:
+            member.stop(), member.again()
+            group.is_well()
         done(packages(group.leader_first()[0], "restore", source.dir / "backup"))
         if is_armed:
             group.builder.accept(change)
