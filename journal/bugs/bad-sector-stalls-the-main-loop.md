@@ -1,15 +1,11 @@
 # bad-sector-stalls-the-main-loop
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** crash or hang, broken promise
 - **Found by:** a model's test of failing disks under ladders
 - **Cases:** `bad_sector_under_one_ladder_delays_no_other_rescue`
-- **Tests:** none
-
-## Known issue
-
-If a sector of `chain/` that holds a ladder's coin cannot be read, the whole node can stand still for half a minute. Run a group, whose other members go on.
+- **Tests:** `no_read_is_tried_again_once_the_coins_are_given_up`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ A node whose coins are damaged is to go on saving, offering and climbing, and a 
 
 ## Cause
 
-`read_at` in `crates/store/src/chain/file.rs` sleeps for 111 ms in all before it gives up, on the main loop too. It does so anew for every lookup, although the first failure has shown the coins to be unreadable. Reconciling a ladder looks its coin up several times for each rung, and a slice's allowance for the disk cannot end it halfway.
+`read_at` in `crates/store/src/chain/file.rs` sleeps for 111 ms in all before it gives up, on the main loop too. It did so anew for every lookup, although the first failure had shown the coins to be unreadable. Reconciling a ladder looks its coin up several times for each rung.
+
+## Fix
+
+Once the coins are given up, a lookup reads once and does not sleep.
+
+## Cost
+
+None. Each lookup still waits as long as the disk itself takes to fail.

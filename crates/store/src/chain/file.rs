@@ -1,5 +1,6 @@
 //! Reading and appending checksummed bytes.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -19,6 +20,10 @@ const WRITE_BYTES: usize = 256 << 10;
 const SYNC_BYTES: u64 = 1 << 20;
 /// A read that fails is tried again after each of these. Some errors pass, and the node cannot do without a coin.
 const READ_PAUSES_MS: [u64; 3] = [1, 10, 100];
+
+thread_local! {
+    static PAUSES_MS: Cell<&'static [u64]> = const { Cell::new(&READ_PAUSES_MS) };
+}
 
 /// Why the store could not go on.
 #[derive(Debug, thiserror::Error)]
@@ -76,7 +81,7 @@ pub fn append_sized(out: &mut Vec<u8>, bytes: &[u8]) {
 
 /// Fills `bytes` from `offset` on.
 pub fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> Result<(), Fault> {
-    let mut pauses = READ_PAUSES_MS.into_iter();
+    let mut pauses = PAUSES_MS.get().iter().copied();
     loop {
         let read = timed(|| may_fail_to_read().and_then(|()| file.read_exact_at(bytes, offset)));
         match (read.map_err(Fault::from), pauses.next()) {
@@ -85,6 +90,14 @@ pub fn read_at(file: &File, bytes: &mut [u8], offset: u64) -> Result<(), Fault> 
             (read, _) => return read,
         }
     }
+}
+
+/// Runs `reads`, and tries none of them again.
+pub fn without_retries<T>(reads: impl FnOnce() -> T) -> T {
+    let pauses_ms = PAUSES_MS.replace(&[]);
+    let outcome = reads();
+    PAUSES_MS.set(pauses_ms);
+    outcome
 }
 
 /// Checks that the disk gives back the first `len` bytes, whatever they are.

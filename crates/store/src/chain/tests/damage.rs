@@ -82,6 +82,17 @@ fn a_read_that_fails_once_is_tried_again() {
 }
 
 #[test]
+fn no_read_is_tried_again_once_the_coins_are_given_up() {
+    let fixture = Fixture::new(21, 3).reopen();
+    let failed_reads = [(); 2].map(|()| {
+        FAILING_READS.set(100);
+        assert!(matches!(compare_coins(&fixture), Err(StoreError::Damaged(_))));
+        100 - FAILING_READS.replace(0)
+    });
+    assert_eq!(failed_reads, [4, 1]);
+}
+
+#[test]
 fn coins_that_cannot_be_read_are_given_up_only_if_that_outlasts_a_restart() {
     for (failures_at_the_start, commits_left) in [(0, 3), (4, 0)] {
         let fixture = Fixture::new(21, 3).reopen();
