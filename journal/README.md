@@ -68,6 +68,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Present parents](present-parents.md) | An armed record asks the pool about each absent parent itself, and keeps the ancestors that were pooled when it was armed. |
 | [Segments](saved-segments.md) | That log grew to be the whole store: it can be read on a full disk, gives space back, and tells damage from a torn write. |
 | [A store knows that it is incomplete](incomplete-store.md) | A start salvages by itself. A file beside the store finds a loss, and the node then denies nothing. |
+| [What one damaged place may cost](damage.md) | Endings are kept twice, and only what came before the last damaged byte is doubted. |
 | [A witness beside the key](witness.md) | It shows an old or empty data directory, alone or in a group, and no restore clears the mark. |
 | [Salvage without an operator](salvage-without-an-operator.md) | A running node writes damaged records again from memory, and no unreadable file or old format ends a start. |
 | [A backup of one moment](backup-of-one-moment.md) | A copy of two indexes is a snapshot, since the store overwrites nothing. |

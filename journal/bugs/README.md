@@ -8,17 +8,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-823 of 924 are fixed, and 10 are physical limits.
+827 of 924 are fixed, and 10 are physical limits.
 
 ## Open
 
-- Between a loss and its restore, a package that is sent again can end a new arming for good. Arm again after the restore. ([Details](resent-package-ends-an-arming-before-the-restore.md))
 - After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
 - A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
 - A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
-- One bad sector can bring back an abandoned payment or a disarmed close. ([Details](damage-sends-what-had-ended.md))
 - At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
-- Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again. ([Details](unrelated-damage-stops-intact-ladders-and-closes.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -44,7 +41,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
 - After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
 - Among very many records, a slot can refuse its next state for an unrelated payment. ([Details](unrelated-record-freezes-a-slot.md))
-- If a sector of `chain/` that holds a ladder's coin cannot be read, the whole node can stand still for half a minute. Run a group, whose other members go on. ([Details](bad-sector-stalls-the-main-loop.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
 - If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
@@ -182,7 +178,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [replaced-member-pays-an-abandoned-ladder](replaced-member-pays-an-abandoned-ladder.md) | 1 | lost data | fixed |
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
 | [resent-ladder-ends-its-bump-after-64](resent-ladder-ends-its-bump-after-64.md) | 1 | lost data | fixed |
-| [resent-package-ends-an-arming-before-the-restore](resent-package-ends-an-arming-before-the-restore.md) | 1 | lost data | **open** |
+| [resent-package-ends-an-arming-before-the-restore](resent-package-ends-an-arming-before-the-restore.md) | 1 | lost data | fixed |
 | [restart-forgets-that-calls-settle-a-merge](restart-forgets-that-calls-settle-a-merge.md) | 1 | lost data | **open** |
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
 | [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | fixed |
@@ -329,7 +325,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [courier-offers-no-pieces](courier-offers-no-pieces.md) | 1 | broken promise | fixed |
 | [cut-brings-an-armed-deadline-forward](cut-brings-an-armed-deadline-forward.md) | 1 | broken promise | fixed |
 | [cut-off-member-pays-an-abandoned-ladder](cut-off-member-pays-an-abandoned-ladder.md) | 1 | broken promise | fixed |
-| [damage-sends-what-had-ended](damage-sends-what-had-ended.md) | 1 | broken promise | **open** |
+| [damage-sends-what-had-ended](damage-sends-what-had-ended.md) | 1 | broken promise | fixed |
 | [deadline-falls-within-a-parents-delay](deadline-falls-within-a-parents-delay.md) | 1 | broken promise | fixed |
 | [deadline-ignores-the-builders-height](deadline-ignores-the-builders-height.md) | 1 | broken promise | fixed |
 | [disarmed-ladder-fires-between-two-restores](disarmed-ladder-fires-between-two-restores.md) | 1 | broken promise | fixed |
@@ -382,7 +378,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
 | [state-sent-before-its-arming-takes-no-slot](state-sent-before-its-arming-takes-no-slot.md) | 1 | broken promise | fixed |
 | [stuck-payments-shut-out-a-justice](stuck-payments-shut-out-a-justice.md) | 1 | broken promise | fixed |
-| [unrelated-damage-stops-intact-ladders-and-closes](unrelated-damage-stops-intact-ladders-and-closes.md) | 1 | broken promise | **open** |
+| [unrelated-damage-stops-intact-ladders-and-closes](unrelated-damage-stops-intact-ladders-and-closes.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [arming-a-saved-package-ends-a-later-ladder](arming-a-saved-package-ends-a-later-ladder.md) | 2 | lost data | fixed |
@@ -583,7 +579,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [wiped-node-answers-an-old-cursor](wiped-node-answers-an-old-cursor.md) | 2 | wrong answer | fixed |
 | [woken-relay-reads-after-two-seconds](woken-relay-reads-after-two-seconds.md) | 2 | wrong answer | fixed |
 | [bad-sector-in-the-group-log-stops-a-member](bad-sector-in-the-group-log-stops-a-member.md) | 2 | crash or hang | fixed |
-| [bad-sector-stalls-the-main-loop](bad-sector-stalls-the-main-loop.md) | 2 | crash or hang, broken promise | **open** |
+| [bad-sector-stalls-the-main-loop](bad-sector-stalls-the-main-loop.md) | 2 | crash or hang, broken promise | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
 | [builders-turns-go-wrong](builders-turns-go-wrong.md) | 2 | crash or hang, broken promise | fixed |
 | [couriers-backlogs-end-reading-ahead](couriers-backlogs-end-reading-ahead.md) | 2 | crash or hang | fixed |

@@ -1,15 +1,11 @@
 # damage-sends-what-had-ended
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `one_bad_sector_makes_no_wallet_pay_twice`, `one_flipped_bit_fires_no_disarmed_record`
-- **Tests:** none
-
-## Known issue
-
-One bad sector can bring back an abandoned payment or a disarmed close.
+- **Tests:** `no_bad_sector_takes_an_ending_before_or_after_cleaning`, `the_disk_is_told_to_keep_abandonments_and_disarmings_twice_and_nothing_else`, `one_bad_sector_makes_no_wallet_pay_twice`, `damage_at_a_few_places_lets_out_nothing_and_stops_nothing_later`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A wallet abandons a payment, and pays with another coin. One 4 KiB block of `sav
 
 ## Cause
 
-An ending and its note are neighbours in one file. In a damaged commit no deletion is believed, since "a record that comes back does less harm" (store/src/saved/salvage.rs). Only slots are held back. Flips and zeroed ranges at 69 places showed which bytes do it. Write each ending again in a later block, and checksum deletions. While the store is incomplete, hold payments and timed spends from before the damage until their wallet repeats them or their deadline is near. f7429a71 does it too.
+An ending and its note were neighbours in one file, and in a damaged commit no deletion is believed. Flips and zeroed ranges at 69 places showed which bytes do it. f7429a71 does it too.
 
-## Left to try
+## Fix
 
-Closes are held back. Payments are not held: write abandonments and disarmings twice.
+The store [keeps abandonments and disarmings twice](../damage.md#endings-are-kept-twice), 8 KiB apart, and so does cleaning.
+
+## Cost
+
+An acknowledgement still takes one sync. Up to ten more a second follow in the background, each with 8 KiB of filling. The first start after an upgrade writes the old endings again.

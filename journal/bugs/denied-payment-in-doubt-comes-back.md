@@ -20,3 +20,7 @@ Error -5 is to mean that there is no such record, and never that the node cannot
 ## Cause
 
 The node keeps no memory of a write in doubt, and an abandonment of an unknown txid writes nothing. The commit stays on the disk until the next commit or a clean stop erases it (`erase_torn` in `crates/store/src/saved/log.rs`). The idle check, `try_disk`, only writes the note, and then counts the disk as sound.
+
+## Left to try
+
+One cure was built and passed the case. After a call in doubt the node tried a write each second, which erases that commit, and until one succeeded it answered -20 for every unknown txid. That is too wide: the node's model expects a status for its other txids, and failed in 42 of 400 histories. Keep the write, refuse only the txids of that call, and have the model demand it.

@@ -39,3 +39,4 @@ The first case, `lost_bump_leaves_nothing_offered`, damaged every copy of the bu
 ## Left to try
 
 Only the loss of every copy is a limit. A second copy of each bump would outlast one bad sector, and has not been weighed.
+The store now [keeps endings twice](../damage.md#endings-are-kept-twice), and would do that for any value that `is_ending` accepts. For bumps that means three writes of each, and twice their room, which needs measuring under a herd and charging to accounts.

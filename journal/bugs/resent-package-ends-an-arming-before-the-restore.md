@@ -1,15 +1,11 @@
 # resent-package-ends-an-arming-before-the-restore
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `a_justice_that_was_armed_after_a_loss_outlasts_a_resent_payment`
-- **Tests:** none
-
-## Known issue
-
-Between a loss and its restore, a package that is sent again can end a new arming for good. Arm again after the restore.
+- **Tests:** `a_package_that_is_sent_again_before_the_restore_ends_no_arming`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A node loses its disk. The wallet arms a ladder, and sends an earlier package ag
 
 ## Cause
 
-The repeat passes for a first call and deletes the row. `revived` brings back only records (saved/src/calls/revival.rs). That is by reading. It is what repeat-after-a-loss-ends-a-restored-bump leaves. While the store is incomplete, keep a superseded row as an ended record, so that the same code can revive it. f7429a71 does it too.
+The repeat passed for a first call, and the row that it superseded was deleted. A restore revives only records. It is what [repeat-after-a-loss-ends-a-restored-bump](repeat-after-a-loss-ends-a-restored-bump.md) left. f7429a71 does it too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+While the store is incomplete, [a row stays](../damage.md#a-superseded-row-waits-for-the-restore) if a submission has superseded any of it. It does not fire unless the restore shows that call to be a repeat.
+
+## Cost
+
+Such a row takes its quota until `markcomplete`, and its event waits as long. If the record that superseded it is abandoned and forgotten before that, the row counts again.

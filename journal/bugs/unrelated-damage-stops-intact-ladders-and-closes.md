@@ -1,15 +1,11 @@
 # unrelated-damage-stops-intact-ladders-and-closes
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on restores and damage
 - **Cases:** `an_intact_ladder_outbids_its_rival_after_unrelated_damage`, `an_intact_timed_close_fires_after_unrelated_damage`
-- **Tests:** none
-
-## Known issue
-
-Damage to one record keeps intact ladders from outbidding rivals, and intact timed closes from firing. Send them again.
+- **Tests:** `no_write_is_spared_if_a_later_one_is_lost_however_cleaning_has_moved_them`, `every_write_after_the_last_damaged_byte_is_spared`, `damage_at_a_few_places_lets_out_nothing_and_stops_nothing_later`, `early_damage_does_not_vouch_for_an_old_copy_or_a_lost_tail`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ One bit flips in a payment that was saved before a ladder, and a rival of 2,500 
 
 ## Cause
 
-Any ladder that is older than the *end* of the salvaged log is doubted, in case its rival is a lost bump (saved/src/reconciler/mod.rs, daemon/src/storage/identity.rs). Any slot is held too (saved/src/watch/clearance.rs). Here all the damage lies before they were written, so no bump or later state can be lost. That is by reading. Doubt only what is older than the last damaged byte, and keep the txids of bumps a second time. f7429a71 stops the ladder too.
+Any ladder that was older than the *end* of the salvaged log was doubted, in case its rival was a lost bump, and any slot was held. Here all the damage lay before they were written, so no bump or later state could be lost. f7429a71 stops the ladder too.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[Only what was saved before the last damaged byte](../damage.md#only-what-came-before-the-damage-is-doubted) is doubted. A tick in each commit tells which that is, wherever cleaning has moved it.
+
+## Cost
+
+Twelve bytes in each commit, within `ferro data 4`. What d8508d99 wrote has no ticks, so any damage among it doubts all of it.

@@ -14,7 +14,8 @@ pub struct StoreId(pub [u8; 16]);
 pub struct Incomplete {
     /// What has happened.
     pub loss: Loss,
-    /// The store's [position](crate::SavedReader::position) when that was found. Older records have lower serials.
+    /// Whatever may have lost a successor has a lower serial. It is the store's [position](crate::SavedReader::position)
+    /// when the loss was found, or what the first write after the last damaged byte [says](crate::Write::earlier_serials).
     pub position: u64,
 }
 

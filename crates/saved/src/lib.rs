@@ -127,7 +127,7 @@ use checks::{Checks, Owner};
 pub use completeness::{Incomplete, Loss, StoreId};
 pub use context::Context;
 use disk::format::APPLIED_KEY;
-pub use disk::{MemorySaved, SavedReader};
+pub use disk::{MemorySaved, SavedReader, is_ending};
 pub use ending::Ending;
 pub use event::{Event, EventKind};
 use held_events::HeldEvents;
@@ -204,6 +204,7 @@ impl Saved {
         reconciler.ladders.set_height(chain.tip().height);
         let mut watcher = Watcher::new(settings, &reconciler.records.store, seed);
         reconciler.records.next_serial = loader::load(&mut reconciler, &mut watcher, chain)?;
+        reconciler.records.store.earlier_serials = reconciler.records.next_serial.0;
         let calls = Calls::new(settings, seed);
         if settings.is_member {
             let store = &mut reconciler.records.store;
@@ -403,8 +404,8 @@ impl Saved {
             self.watcher.handle_saved(&record);
         }
         let events = self.held_events.drain(&mut self.reconciler, now);
-        let store = &mut self.reconciler.records.store;
-        std::iter::from_fn(|| store.poll_write(ladders, now))
+        let Records { store, next_serial, .. } = &mut self.reconciler.records;
+        std::iter::from_fn(|| store.poll_write((ladders, *next_serial), now))
             .map(Output::Write)
             .for_each(&mut push);
         events.into_iter().map(Output::Event).for_each(&mut push);

@@ -22,6 +22,9 @@ pub struct Write {
     pub is_ending: bool,
     /// The highest stamp so far. The [ceiling](crate::SavedReader::ceiling) must have it before the write is done.
     pub ceiling: Timestamp,
+    /// Every record and row that was there at an earlier write has a lower serial. So if only earlier writes are
+    /// lost, this will do as the [`position`](crate::Incomplete::position) of that loss.
+    pub earlier_serials: u64,
 }
 
 /// Why a [`Write`] or a read of saved records failed, in words for the operator.

@@ -13,4 +13,6 @@ mod waiting;
 
 pub use chain::DiskChainStore;
 pub use dir::{DataDir, LockError, Note, create_file};
-pub use saved::{Change, Pause, Record, Salvaged, SavedError, SavedReader, SavedStore};
+pub use saved::{
+    Change, IsEnding, Pause, Record, Salvaged, SavedError, SavedReader, SavedStore, Spared,
+};

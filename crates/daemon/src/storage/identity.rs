@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ferro_node::{GroupReach, Incomplete, Loss, StoreId};
-use ferro_store::{DataDir, Note, SavedReader};
+use ferro_store::{DataDir, Note, SavedReader, Spared};
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::ceiling::Ceiling;
@@ -33,6 +33,8 @@ pub(crate) struct Identity {
     witnessed: Mutex<Witnessed>,
     /// The position that the file had at the start.
     found_at: u64,
+    /// What [`Facts::salvaged_at`] was when the store was bound.
+    salvaged_at: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -58,6 +60,8 @@ struct Facts {
     id: StoreId,
     /// The log's fingerprint, and a position that it has synced. It is `None` until a log has been seen.
     log: Option<(u64, u64)>,
+    /// While it is `None`: the end of a damaged log whose later records the mark spares, or 0.
+    salvaged_at: u64,
     incomplete: Option<Incomplete>,
 }
 
@@ -77,7 +81,7 @@ impl Identity {
                 let exists = |name| dir.path().join(name).try_exists().unwrap_or(true);
                 let damage = (exists(FILE) || exists(ID_FILE)).then_some(Loss::Damaged);
                 let incomplete = damage.or(seen.and(Some(Loss::Missing))).map(mark);
-                (Facts { id, log: None, incomplete }, None)
+                (Facts { id, log: None, salvaged_at: 0, incomplete }, None)
             }
         };
         Ok(Self {
@@ -89,17 +93,20 @@ impl Identity {
             witness,
             witnessed: Witnessed::Nothing.into(),
             found_at: facts.log.map_or(0, |(_, reached)| reached),
+            salvaged_at: 0.into(),
         })
     }
 
     /// Sets the mark if the bound `store` lacks what the witness has seen of it. Returns what only a member can judge.
     pub fn hear_witness(&self, store: &SavedReader, is_member: bool) -> Option<GroupReach> {
         let position = store.position();
+        // A salvage leaps ahead, and so could catch up with the witness.
+        let reached = Some(self.salvaged_at.load(Relaxed)).filter(|at| *at > 0).unwrap_or(position);
         let is_old = match self.witness.found {
             Some(Testimony::Member(seen)) if is_member => return Some(seen),
             Some(Testimony::Member(_)) => true,
             Some(Testimony::Lone(id, seen)) => {
-                id != self.id() || self.runs.lacks(seen, position.max(self.found_at))
+                id != self.id() || self.runs.lacks(seen, reached.max(self.found_at))
             }
             Some(Testimony::Vague(_)) | None => false,
         };
@@ -156,7 +163,27 @@ impl Identity {
 
     /// Sets the mark. Call it before the store is changed, which would take away the signs of the loss.
     pub fn mark(&self, loss: Loss) {
-        self.change_durably(|facts| (facts.incomplete, facts.log) = (Some(mark(loss)), None));
+        self.change_durably(|facts| facts.mark(mark(loss), 0));
+    }
+
+    /// The same for damage. It spares what came later, if this is the log that was left, and has all of its tail.
+    pub fn mark_damage(&self, spared: Option<Spared>) {
+        self.change_durably(|facts| {
+            let is_current = |spared: &Spared| {
+                facts.log.is_some_and(|(known, reached)| {
+                    known == spared.fingerprint && reached <= spared.end
+                })
+            };
+            // A loss that the node found as it ran may have been anywhere.
+            let earlier = facts.incomplete.map(|mark| mark.position);
+            match spared.filter(|spared| is_current(spared) && earlier != Some(0)) {
+                Some(Spared { from, end, .. }) => {
+                    let position = from.max(earlier.unwrap_or(0));
+                    facts.mark(Incomplete { loss: Loss::Damaged, position }, end)
+                }
+                None => facts.mark(mark(Loss::Damaged), 0),
+            }
+        });
     }
 
     /// Takes the store that has been opened, and sets the mark if it is not the one that was left.
@@ -171,6 +198,7 @@ impl Identity {
                 incomplete.position = incomplete.position.min(position);
             }
             facts.log = Some((fingerprint, position));
+            self.salvaged_at.store(std::mem::take(&mut facts.salvaged_at), Relaxed);
         });
         // A mark that was set while the node ran has no position.
         let lost_at = self.incomplete().map(|mark| match mark {
@@ -288,9 +316,13 @@ impl State {
 }
 
 impl Facts {
+    fn mark(&mut self, mark: Incomplete, salvaged_at: u64) {
+        (self.incomplete, self.log, self.salvaged_at) = (Some(mark), None, salvaged_at);
+    }
+
     /// It always has the same length.
     fn encode(self) -> Vec<u8> {
-        let (fingerprint, reached) = self.log.unwrap_or_default();
+        let (fingerprint, reached) = self.log.unwrap_or((0, self.salvaged_at));
         let loss = LOSSES.iter().position(|loss| *loss == self.incomplete.map(|mark| mark.loss));
         let mut bytes = self.id.0.to_vec();
         bytes.flag(self.log.is_some()).u64(fingerprint).u64(reached);
@@ -306,6 +338,7 @@ impl Facts {
         let loss = LOSSES.get(usize::from(reader.u8()?)).ok_or(WireError::Invalid("loss"))?;
         let position = reader.u64()?;
         let incomplete = loss.map(|loss| Incomplete { loss, position });
-        reader.finish().map(|()| Self { id, log: has_log.then_some(log), incomplete })
+        let salvaged_at = if has_log { 0 } else { log.1 };
+        reader.finish().map(|()| Self { id, log: has_log.then_some(log), salvaged_at, incomplete })
     }
 }

@@ -166,7 +166,7 @@ impl Fired {
     }
 
     /// How the calls after its arming have ended its `body`, if they have, and what goes on of that.
-    fn what_is_left(
+    pub(super) fn what_is_left(
         &self,
         body: Body,
         reconciler: &Reconciler,
@@ -212,7 +212,7 @@ impl Fired {
             && call.after.is_some_and(|after| after < self.index)
     }
 
-    fn bare_body(&self) -> Body {
+    pub(super) fn bare_body(&self) -> Body {
         Body::new(self.record(self.fuse.armed_at, 0), Default::default())
     }
 

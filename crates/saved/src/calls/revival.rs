@@ -2,6 +2,7 @@
 //!
 //! A node that has lost a record takes its repeat for a first call, which supersedes what was saved in between. But a
 //! repeat is no new wish. So the write that marks it also slots those records again, unless something else ends them.
+//! An armed row needs no such write, since its standing is worked out from the records. It only has to be there still.
 
 use std::collections::BTreeSet;
 
@@ -13,9 +14,18 @@ use super::survey::Survey;
 use crate::StorageError;
 use crate::catalog::{Entry, RecordSlot};
 use crate::context::Context;
+use crate::event::Ending;
 use crate::reconciler::Reconciler;
-use crate::record::Record;
+use crate::record::{Fired, Record};
 use crate::supersede::supersedes;
+
+impl Fired {
+    /// Whether a submission has ended some of it, and a restore may yet show that to be a repeat.
+    pub fn may_be_revived(&self, reconciler: &Reconciler, cx: &Context<'_>) -> bool {
+        let ending = || self.what_is_left(self.bare_body(), reconciler, cx).map(|left| left.0);
+        reconciler.incomplete.is_some() && matches!(ending(), Ok(Some(Ending::Superseded)) | Err(_))
+    }
+}
 
 /// The records that only the one in `copy` has superseded, and that `repeat` does not, which is to take its place.
 pub(super) fn revived(

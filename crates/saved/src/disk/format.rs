@@ -28,7 +28,7 @@ pub(crate) const VERSION: u8 = 7;
 /// The version before, which is read as it is. It has no extensions, and each body has a [`Seen`].
 pub(crate) const ORDERED_VERSION: u8 = 6;
 /// The one before that. Its records have only timestamps, and none is superseded.
-const BARE_VERSION: u8 = 5;
+pub(super) const BARE_VERSION: u8 = 5;
 /// Each key from here on holds one ancestor that records share. They are even, like those of bodies.
 pub(crate) const FIRST_SHARED_KEY: u64 = 1 << 63;
 /// Holds the startup index. It is odd, like the key of a record state.

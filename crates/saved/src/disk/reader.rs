@@ -96,6 +96,12 @@ impl MemorySaved {
         *lock(&self.incomplete) = loss.map(|loss| Incomplete { loss, position: self.position() });
     }
 
+    /// Sets it as a salvage does that finds these serials, and no others, to be from before its damage.
+    pub fn set_damage(&self, earlier_serials: u64) {
+        *lock(&self.incomplete) =
+            Some(Incomplete { loss: Loss::Damaged, position: earlier_serials });
+    }
+
     /// Makes the next so many reads of a value fail.
     pub fn fail_reads(&self, count: u64) {
         *lock(&self.failing_reads) = count;

@@ -16,7 +16,7 @@ use ferro_group::Applied;
 use ferro_wire::{Clock, Moment, Reader};
 
 use super::SavedReader;
-use super::format::{APPLIED_KEY, FIRST_SHARED_KEY};
+use super::format::{APPLIED_KEY, FIRST_SHARED_KEY, Serial};
 use crate::stamps::Stamps;
 use crate::{StorageError, Write, WriteId};
 
@@ -65,6 +65,8 @@ pub(crate) struct Store {
     /// Whether records have been lost since the start, so that the next one must be given every entry again.
     pub has_gaps: bool,
     is_member: bool,
+    /// The first serial that was free at the last write, or at the start.
+    pub earlier_serials: u64,
 }
 
 /// The background writes of one write.
@@ -100,6 +102,7 @@ impl Store {
             applied_era: 0,
             has_gaps: false,
             is_member: false,
+            earlier_serials: 0,
         }
     }
 
@@ -273,9 +276,14 @@ impl Store {
         false
     }
 
-    pub fn poll_write(&mut self, ladders: u64, now: Moment) -> Option<Write> {
+    pub fn poll_write(
+        &mut self,
+        (ladders, Serial(next)): (u64, Serial),
+        now: Moment,
+    ) -> Option<Write> {
         let write = self.writes.pop_front().inspect(|_| self.begun.push_back(now))?;
-        Some(Write { ladders, ..write })
+        let earlier_serials = std::mem::replace(&mut self.earlier_serials, next);
+        Some(Write { ladders, earlier_serials, ..write })
     }
 
     pub fn poll_timeout(&self) -> Moment {
@@ -328,7 +336,15 @@ impl Store {
         let id = self.next_write;
         self.next_write.0 += 1;
         let ceiling = self.stamps.highest();
-        self.writes.push_back(Write { id, changes, spares, ladders: 0, is_ending: false, ceiling });
+        self.writes.push_back(Write {
+            id,
+            changes,
+            spares,
+            ladders: 0,
+            is_ending: false,
+            ceiling,
+            earlier_serials: 0,
+        });
         id
     }
 
@@ -350,7 +366,7 @@ mod tests {
         let (mut store, now) = (Store::new(Arc::new(MemorySaved::default())), Moment::START);
         let write = |store: &mut Store, result| {
             store.start_background_writes(now);
-            let write = store.poll_write(1, now).expect("a write is due");
+            let write = store.poll_write((1, Serial(0)), now).expect("a write is due");
             store.handle_written(write.id, &result, Clock { now, unix_ms: 0 });
             write.changes
         };

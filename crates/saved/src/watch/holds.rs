@@ -46,10 +46,11 @@ struct Vouching {
 /// Whether a later state than this row's may have gone in a lone node's loss.
 ///
 /// A loss that the node found as it ran has no position, and has brought back no old state. But any loss may have taken
-/// the [`Hold`], so a store without one spares no row.
+/// the [`Hold`], so a store without one spares no row then. Nor does it ever spare an import, which may be later than the
+/// damage that took its hold.
 fn is_before_loss(row: &Row, mark: Incomplete, has_hold: bool) -> bool {
     mark.doubts(Serial(row.judged_at))
-        || mark == Incomplete { loss: Loss::Damaged, position: 0 } && !has_hold
+        || !has_hold && (row.is_copy || mark == Incomplete { loss: Loss::Damaged, position: 0 })
 }
 
 /// What a start must doubt. A member's logged rows are its group's, which mends them.

@@ -149,6 +149,9 @@ impl Waking {
         let fired = row.fired(armed, arming, table.index_of(slot, &row));
         let ending = match fired.standing(reconciler, cx).ok()? {
             _ if is_buried => Some(Ending::Buried),
+            Standing::Ended(_) | Standing::Settled if fired.may_be_revived(reconciler, cx) => {
+                return None;
+            }
             Standing::Ended(ending) => Some(ending),
             Standing::Settled => None,
             // Its firing has failed, or a member has dropped its parked record for the log's earlier copy.

@@ -5,6 +5,9 @@
 //! only leave some of its sectors blank, and the head says how many were blank to begin with. An
 //! entry that fails its checksum without more blank sectors than that was written whole, and has
 //! been damaged since.
+//!
+//! Among the changes there may be *ticks*, which change nothing. Each has a reading of the owner's
+//! [clock](super::SavedStore::tick) in place of a key, or 0 if it only fills room.
 
 use ferro_chain::Fields;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -19,6 +22,8 @@ pub const SECTOR_BYTES: usize = 512;
 const LABEL_BYTES: usize = 8 + 4;
 /// In place of a record's length.
 const DELETED: u32 = u32::MAX;
+/// The same for a tick.
+const TICK: u32 = u32::MAX - 1;
 
 /// Where an entry lies, which its checksums cover.
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +92,18 @@ impl EntryBuilder {
             let from = self.0.len();
             self.0.extend_from_slice(record);
             append_checksum(&mut self.0, from, key);
+        }
+    }
+
+    pub fn tick(&mut self, reading: u64) {
+        self.0.extend(reading.to_le_bytes());
+        self.0.extend(TICK.to_le_bytes());
+    }
+
+    /// Has the next change begin no earlier than this.
+    pub fn fill_to(&mut self, offset: usize) {
+        while self.0.len() < offset {
+            self.tick(0);
         }
     }
 
@@ -161,6 +178,20 @@ pub fn find(bytes: &[u8], address: Address) -> Found<'_> {
 
 /// The changes of an entry that is known to be whole.
 pub fn changes(entry: &[u8]) -> impl Iterator<Item = Stored<'_>> {
+    labels(entry).filter(|label| !is_tick(entry, label))
+}
+
+/// The first reading of the clock in such an entry.
+pub fn reading(entry: &[u8]) -> Option<u64> {
+    labels(entry).find(|label| is_tick(entry, label) && label.key > 0).map(|label| label.key)
+}
+
+fn is_tick(entry: &[u8], label: &Stored<'_>) -> bool {
+    entry[..label.offset].ends_with(&TICK.to_le_bytes())
+}
+
+/// Its changes and its ticks, which look like deletions.
+fn labels(entry: &[u8]) -> impl Iterator<Item = Stored<'_>> {
     let changes_bytes = entry.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
     let end = HEAD_BYTES + changes_bytes as usize;
     let change = move |at| change_at(&entry[..end], at);
@@ -171,15 +202,15 @@ pub fn changes(entry: &[u8]) -> impl Iterator<Item = Stored<'_>> {
 pub fn with_right_lengths(bytes: &[u8], address: Address) -> Option<&[u8]> {
     let head = Head::read(bytes, address)?;
     let entry = bytes.get(..head.entry_bytes())?;
-    (changes(entry).last()?.end() == HEAD_BYTES + head.changes_bytes as usize).then_some(entry)
+    (labels(entry).last()?.end() == HEAD_BYTES + head.changes_bytes as usize).then_some(entry)
 }
 
-/// The change whose label is at `at`, if there is room for it. Nothing is checked.
+/// The change or tick whose label is at `at`, if there is room for it. Nothing is checked.
 pub fn change_at(bytes: &[u8], at: usize) -> Option<Stored<'_>> {
     let mut rest = Fields(bytes.get(at..)?);
     let key = rest.u64().ok()?;
     let len = rest.u32().ok()?;
-    let checksummed = if len == DELETED { None } else { Some(rest.bytes(len as usize).ok()?) };
+    let checksummed = if len >= TICK { None } else { Some(rest.bytes(len as usize).ok()?) };
     Some(Stored { key, offset: at + LABEL_BYTES, checksummed })
 }
 

@@ -15,6 +15,7 @@ use super::index::Index;
 use super::reader::SavedReader;
 use super::replay::replay;
 use super::segment::Segment;
+use super::twins::{IsEnding, NO_ENDINGS, Twins};
 use crate::checksum::{CHECKSUM_BYTES, append_checksum, strip_checksum};
 use crate::dir::is_shortage;
 
@@ -61,6 +62,7 @@ pub struct Log {
     /// Cleaning goes on until the [unstamped row](super::unstamped) at this position is gone.
     last_unstamped: u64,
     mending: Mending,
+    twins: Box<Twins>,
 }
 
 impl Log {
@@ -71,7 +73,11 @@ impl Log {
     }
 
     /// Opens the log in `dir`, which messages call `path`, and checks all of it.
-    pub fn open(dir: Box<dyn Directory>, path: &Path) -> Result<Self, Failure> {
+    pub fn open(
+        dir: Box<dyn Directory>,
+        path: &Path,
+        is_ending: IsEnding,
+    ) -> Result<Self, Failure> {
         let segments = Segment::open_all(&*dir)?;
         let newest = segments.last().cloned();
         let newest = newest.ok_or_else(|| Failure::Damaged("the log is missing".into()))?;
@@ -86,7 +92,8 @@ impl Log {
         // A note that is missing, spoiled or unreadable proves nothing.
         let noted = read_note(&*note).unwrap_or_default();
         let acknowledged = noted_end(&noted, newest.secret).unwrap_or(0);
-        let replayed = replay(segments, acknowledged)?;
+        let mut twins = Box::new(Twins::new(is_ending));
+        let replayed = replay(segments, acknowledged, &mut twins)?;
         let mut log = Self {
             dir,
             note,
@@ -100,6 +107,7 @@ impl Log {
             cleaned_to: replayed.index.segments[0].start,
             last_unstamped: replayed.last_unstamped,
             mending: Mending::default(),
+            twins,
             reader: SavedReader::new(path, replayed.index),
         };
         log.note_end();
@@ -131,6 +139,8 @@ impl Log {
             cleaned_to: 0,
             last_unstamped: 0,
             mending: Mending::default(),
+            // The next start gives them their twins.
+            twins: Box::new(Twins::new(NO_ENDINGS)),
         };
         log.copy_records_before(start)?;
         Ok(log)
@@ -152,6 +162,28 @@ impl Log {
             _ = self.leave_oldest();
         }
         self.append(draft)
+    }
+
+    /// Whether some ending has yet to get its [twin](super::twins).
+    pub fn wants_twins(&self) -> bool {
+        self.twins.lone().next().is_some()
+    }
+
+    /// Writes about `max_bytes` of those twice. Returns whether that was all.
+    pub fn write_twins(&mut self, max_bytes: usize) -> Result<bool, Failure> {
+        let (mut copies, mut unread) = (self.twins.copies(), Vec::new());
+        for key in self.twins.lone() {
+            match self.reader.get(key) {
+                Ok(Some(record)) => copies.push(key, &record),
+                _ => unread.push(key),
+            }
+            if copies.size() >= max_bytes {
+                break;
+            }
+        }
+        unread.into_iter().for_each(|key| self.twins.forget(key));
+        copies.finish().map_or(Ok(()), |draft| self.commit(draft))?;
+        Ok(!self.wants_twins())
     }
 
     /// Syncs the note, so that the loss of any commit so far would be noticed.
@@ -200,6 +232,7 @@ impl Log {
             return Err(if may_return { Failure::InDoubt(error) } else { Failure::Io(error) });
         }
         self.reader.index_mut().apply(self.end, &entry);
+        self.twins.follow(self.newest.start, self.end, &entry);
         self.end += entry.len() as u64;
         self.tail = entry[entry.len().saturating_sub(TAIL_BYTES)..].to_vec();
         self.note_end();

@@ -3,7 +3,8 @@
 //! The store is a [`log`] of commits in a row of files ([`segment`]), and an [`index`] in memory of
 //! where each record lies. One thread commits whatever has queued up since its last sync as one
 //! [`entry`], so the more writers there are, the more share each sync. In between, it gives space
-//! back by moving the oldest file's live records to the end. A start reads it all ([`replay`]).
+//! back by moving the oldest file's live records to the end. It also writes [`twins`].
+//! A start reads it all ([`replay`]).
 
 mod disk;
 mod entry;
@@ -22,10 +23,12 @@ mod slots;
 mod spares;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod unstamped;
 mod upgrade;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -40,8 +43,9 @@ use opening::{Opened, open_intact_log, open_or_salvage_log, os_directory, salvag
 pub use pause::Pause;
 pub use reader::SavedReader;
 use reserve::Reserve;
-pub use salvage::Salvaged;
+pub use salvage::{Salvaged, Spared};
 use spares::Spares;
+pub use twins::IsEnding;
 
 /// A group stops taking writes at this size, so that a backlog is answered as it is worked off.
 const GROUP_BYTES: usize = 1 << 20;
@@ -52,6 +56,8 @@ const CLEANED_PER_WRITTEN: u64 = 6;
 /// How long cleaning rests after it has failed.
 const CLEANING_PAUSE: Duration = Duration::from_secs(10);
 
+/// How long an ending waits for its twin, so that others share that sync, and its room.
+const TWIN_DELAY: Duration = Duration::from_millis(100);
 /// How soon after a commit the note of the log's end is synced. Nobody waits for that.
 const NOTE_DELAY: Duration = Duration::from_secs(1);
 /// How often a store that takes no writes makes sure that its files are still its own.
@@ -70,6 +76,8 @@ pub struct SavedStore {
     /// Bounded by the caller, who has a client waiting on each write.
     queue: Option<Sender<Write>>,
     writer: Option<JoinHandle<()>>,
+    /// For the next write.
+    reading: AtomicU64,
 }
 
 struct Write {
@@ -77,6 +85,7 @@ struct Write {
     spares: Vec<Record>,
     most_spares: u64,
     is_ending: bool,
+    reading: u64,
     done: Box<dyn FnOnce(Result<(), SavedError>) + Send>,
 }
 
@@ -96,13 +105,16 @@ impl SavedStore {
     ///
     /// `on_damage` runs before any file is changed. If records are found to be lost later, `on_loss` gets their
     /// keys, on the store's thread. The caller must then write each again, or delete it.
+    ///
+    /// The records that `is_ending` accepts are kept [twice](twins).
     pub fn open_or_salvage(
         path: &Path,
-        marks: &[Record],
-        on_damage: impl FnMut(),
+        (marks, is_ending): (&[Record], IsEnding),
+        on_damage: impl FnMut(Option<Spared>),
         on_loss: impl Fn(Vec<u64>) + Send + 'static,
     ) -> Result<Self, SavedError> {
-        let opened = open_or_salvage_log(|| os_directory(path), path, marks, on_damage);
+        let opened =
+            open_or_salvage_log(|| os_directory(path), path, (marks, is_ending), on_damage);
         opened.and_then(|opened| Self::start(opened, on_loss)).map_err(|failure| failure.at(path))
     }
 
@@ -143,7 +155,7 @@ impl SavedStore {
             Opened::Sound(log) => run_writer((log, reserve), kept, &writes, on_loss),
             Opened::InPlace(reader, dir) => refuse_writes(&reader, &*dir, kept, &writes),
         })?;
-        Ok(Self { reader, spares, queue: Some(queue), writer: Some(writer) })
+        Ok(Self { reader, spares, queue: Some(queue), writer: Some(writer), reading: 0.into() })
     }
 
     /// If the store in `path` is damaged, rewrites it with every record that is intact. That needs
@@ -153,7 +165,7 @@ impl SavedStore {
     pub fn salvage(
         path: &Path,
         marks: &[Record],
-        on_damage: impl FnOnce(),
+        on_damage: impl FnOnce(Option<Spared>),
     ) -> Result<Salvaged, SavedError> {
         salvage_log(|| os_directory(path), path, marks, on_damage)
             .map_err(|failure| failure.at(path))
@@ -167,6 +179,12 @@ impl SavedStore {
     /// The spares that it found when it was opened. Each may be older or newer than its record, and a key may have two.
     pub fn spares(&self) -> &[Record] {
         &self.spares
+    }
+
+    /// Has the next write bear a reading of its owner's clock, which is above 0. If only earlier writes are
+    /// damaged, a salvage [gives it back](Spared).
+    pub fn tick(&self, reading: u64) {
+        self.reading.store(reading, Relaxed);
     }
 
     /// Makes `changes` together or not at all, after all earlier writes. Does not block.
@@ -192,7 +210,8 @@ impl SavedStore {
         most_spares: u64,
         done: impl FnOnce(Result<(), SavedError>) + Send + 'static,
     ) {
-        self.send(Write { changes, spares, most_spares, is_ending: false, done: Box::new(done) });
+        let (reading, done) = (self.reading.swap(0, Relaxed), Box::new(done));
+        self.send(Write { changes, spares, most_spares, is_ending: false, reading, done });
     }
 
     /// The same for a write that ends a record without deleting it. It may use a part of the reserve.
@@ -202,8 +221,8 @@ impl SavedStore {
         most_spares: u64,
         done: impl FnOnce(Result<(), SavedError>) + Send + 'static,
     ) {
-        let (spares, done) = (Vec::new(), Box::new(done));
-        self.send(Write { changes, spares, most_spares, is_ending: true, done });
+        let (spares, reading, done) = (Vec::new(), self.reading.swap(0, Relaxed), Box::new(done));
+        self.send(Write { changes, spares, most_spares, is_ending: true, reading, done });
     }
 
     fn send(&self, write: Write) {
@@ -214,6 +233,9 @@ impl SavedStore {
 
 impl Write {
     fn add_to(&self, draft: &mut EntryBuilder) {
+        if draft.is_empty() && self.reading > 0 {
+            draft.tick(self.reading);
+        }
         self.changes.iter().for_each(|(key, record)| draft.push(*key, record.as_deref()));
     }
 }
@@ -237,12 +259,20 @@ fn run_writer(
 ) {
     let mut clean_from = Instant::now();
     let (mut written_bytes, gate) = (0, log.reader().gate.clone());
-    let mut sync_note_at: Option<Instant> = None;
+    let (mut sync_note_at, mut twins_at) = (None::<Instant>, None::<Instant>);
     loop {
         reserve.pin(spares.pinned_bytes());
         if sync_note_at.take_if(|at| *at <= Instant::now()).is_some() {
             // If the disk is failing, the next commit says so.
             _ = log.sync_note();
+        }
+        if twins_at.take_if(|at| *at <= Instant::now()).is_some() {
+            twins_at =
+                gate.pass(|| write_twins(&mut log, &reserve)).map(|pause| Instant::now() + pause);
+            sync_note_at.get_or_insert_with(|| Instant::now() + NOTE_DELAY);
+        }
+        if log.wants_twins() {
+            twins_at.get_or_insert_with(|| Instant::now() + TWIN_DELAY);
         }
         let is_cleaning = log.wants_cleaning() && clean_from <= Instant::now();
         let step_bytes = CLEANING_BYTES.max(written_bytes * CLEANED_PER_WRITTEN);
@@ -258,7 +288,7 @@ fn run_writer(
             tracing::warn!(%error, "cannot give back the space of ended packages for now");
             clean_from = Instant::now() + CLEANING_PAUSE;
         }
-        let first = match sync_note_at {
+        let first = match sync_note_at.into_iter().chain(twins_at).min() {
             _ if is_cleaning => writes.recv_timeout(Duration::ZERO),
             Some(at) => writes.recv_timeout(at.saturating_duration_since(Instant::now())),
             None => writes.recv_timeout(IDLE_CHECK_PERIOD),
@@ -275,8 +305,19 @@ fn run_writer(
                 }
                 0
             }
-            Err(RecvTimeoutError::Disconnected) => return,
+            Err(RecvTimeoutError::Disconnected) => break,
         };
+    }
+    gate.pass(|| write_twins(&mut log, &reserve));
+}
+
+/// Takes one step, and returns when the next is due. Twins get none of a full disk's room.
+fn write_twins(log: &mut Log, reserve: &Reserve) -> Option<Duration> {
+    let may_write = log.wants_twins() && !reserve.may_be_short(log);
+    match may_write.then(|| log.write_twins(CLEANING_BYTES as usize)) {
+        Some(Ok(is_all)) => (!is_all).then_some(Duration::ZERO),
+        // If the disk is failing, the next commit says so.
+        _ => log.wants_twins().then_some(NOTE_DELAY),
     }
 }
 

@@ -5,12 +5,11 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use ferro_chain::hashing::sha256;
-
 use super::SavedError;
 use super::error::Failure;
 use super::index::{Index, Located};
 use super::pause::{Gate, Pause};
+use super::segment::Segment;
 
 /// A scan reads neighbouring records together, up to about this much.
 const RUN_BYTES: u64 = 64 << 10;
@@ -107,9 +106,7 @@ impl SavedReader {
 
     /// Tells this log from every other, and from what a salvage makes of it. It gives no secret away.
     pub fn fingerprint(&self) -> u64 {
-        let secret = self.index().segments.last().map_or(0, |segment| segment.secret);
-        let hash = sha256(&[&secret.to_le_bytes()]);
-        u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+        self.index().segments.last().map_or(0, Segment::fingerprint)
     }
 
     /// Whether it still uses a file that has been found damaged or unreadable. The other records can be read.

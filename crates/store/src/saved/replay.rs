@@ -4,6 +4,7 @@ use super::entry::{self, Found, HEAD_BYTES, Head};
 use super::error::Failure;
 use super::index::Index;
 use super::segment::Segment;
+use super::twins::Twins;
 use super::unstamped::UnstampedRows;
 
 /// What a log holds.
@@ -19,7 +20,11 @@ pub struct Replayed {
 }
 
 /// Reads `segments`, which are oldest first. `acknowledged` is a position that the log has reached.
-pub fn replay(segments: Vec<Segment>, acknowledged: u64) -> Result<Replayed, Failure> {
+pub fn replay(
+    segments: Vec<Segment>,
+    acknowledged: u64,
+    twins: &mut Twins,
+) -> Result<Replayed, Failure> {
     let [oldest, newest] = [&segments[0], &segments[segments.len() - 1]];
     let mut log = Replayed { end: oldest.start, ..Replayed::default() };
     let (mut needed_from, mut unstamped) = (0, UnstampedRows::default());
@@ -35,6 +40,7 @@ pub fn replay(segments: Vec<Segment>, acknowledged: u64) -> Result<Replayed, Fai
             match entry::find(rest, segment.address(log.end)) {
                 Found::Entry(head, entry) => {
                     log.index.apply(log.end, entry);
+                    twins.follow(segment.start, log.end, entry);
                     let deleted =
                         entry::changes(entry).filter_map(|it| unstamped.follow(it, log.end));
                     log.last_unstamped = deleted.fold(log.last_unstamped, u64::max);

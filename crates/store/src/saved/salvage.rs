@@ -29,6 +29,19 @@ pub struct Salvaged {
     pub damage: Vec<String>,
 }
 
+/// The writes that came after the last damaged byte, and so can lack no successor.
+///
+/// Cleaning moves old records to the end of the log, so it is the owner's [clock](super::SavedStore::tick) that tells which those are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Spared {
+    /// The first reading after that byte.
+    pub from: u64,
+    /// The log's [fingerprint](SavedReader::fingerprint).
+    pub fingerprint: u64,
+    /// The [position](SavedReader::position) after its last entry. Whoever knows of a later one knows of a lost tail.
+    pub end: u64,
+}
+
 /// All that can be trusted in a log. Finding it changes nothing on the disk.
 pub struct Remains {
     index: Index,
@@ -42,6 +55,9 @@ pub struct Remains {
     unread: Vec<String>,
     /// Whether no other file did either, as when the disk is only away.
     pub is_away: bool,
+    pub spared: Option<Spared>,
+    /// The first reading of the clock after the last thing that was wrong so far.
+    reading: Option<u64>,
 }
 
 impl Remains {
@@ -58,27 +74,45 @@ impl Remains {
         }
         let note = unless_at_fault(dir.open(NOTE_FILE).and_then(|note| read_note(&*note)))?;
         let is_away = opened.is_empty() && note.is_none();
-        let (segments, unstated_secret) = find_secrets(opened, &note.unwrap_or_default())?;
-        let (damage, unstamped) = Default::default();
-        let mut remains = Self { index, damage, unstamped, unstated_secret, unread, is_away };
+        let note = note.unwrap_or_default();
+        let (segments, unstated_secret) = find_secrets(opened, &note)?;
+        let (damage, unstamped, spared, reading) = Default::default();
+        let mut remains =
+            Self { index, damage, unstamped, unstated_secret, unread, is_away, spared, reading };
+        let mut reached = 0;
         for (at, segment) in segments.iter().enumerate() {
             let next_start = segments.get(at + 1).map(|next| next.start);
             let limit = segment.limit()?.min(next_start.unwrap_or(u64::MAX));
             let (bytes, bad_sectors) = segment.read_sectors(limit);
-            let reached = remains.read_segment(segment, &bytes);
+            reached = remains.read_segment(segment, &bytes);
             if bad_sectors > 0 {
                 let name = segment.name();
                 remains.damage.push(format!("{bad_sectors} sectors of {name} cannot be read"));
+                // Any other has been seen to spoil an entry.
+                let rest = segment.read(reached, limit.saturating_sub(reached) as usize);
+                remains.reading.take_if(|_| rest.is_err());
             }
             if next_start.is_some_and(|start| reached < start) {
                 let name = segment.name();
                 remains.damage.push(format!("the writes after those in {name} are missing"));
+                remains.reading = None;
             }
             remains.index.end = remains.index.end.max(limit).max(segment.first_entry());
         }
         remains.damage.extend(remains.unread.iter().map(|name| format!("{name} cannot be read")));
         remains.index.segments = segments;
+        remains.spared = remains.spared_until(reached, &note);
         Ok(remains)
+    }
+
+    /// The entries have been read up to `end`. A tail that is lost is damage too.
+    fn spared_until(&self, end: u64, note: &[u8]) -> Option<Spared> {
+        let newest = self.index.segments.last()?;
+        let is_one_log = self.index.segments.iter().all(|it| it.secret == newest.secret);
+        let has_tail = noted_end(note, newest.secret).is_none_or(|noted| noted <= end)
+            && self.unread.iter().all(|name| *name < newest.name());
+        let from = self.reading.filter(|_| is_one_log && has_tail)?;
+        Some(Spared { from, fingerprint: newest.fingerprint(), end })
     }
 
     /// Whether the segments themselves show that something is lost.
@@ -140,6 +174,7 @@ impl Remains {
                     }
                     last_deleted = deleted;
                 }
+                self.reading = self.reading.or_else(|| entry::reading(entry));
                 at += entry.len();
                 continue;
             }
@@ -156,7 +191,7 @@ impl Remains {
             self.damage.push(format!(
                 "{what}: kept {kept} of its records, and lost the keys {lost:?} at least"
             ));
-            at = next;
+            (at, self.reading) = (next, None);
         }
         position(at)
     }

@@ -7,6 +7,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use ferro_chain::hashing::sha256;
+
 use super::disk::{Directory, DiskFile, read_sectors};
 use super::entry::{self, Address, Found, HEAD_BYTES, Head};
 use super::error::Failure;
@@ -103,6 +105,12 @@ impl Segment {
     pub fn address(&self, position: u64) -> Address {
         let (offset, seed) = (position - self.start, self.secret.wrapping_add(position));
         Address { offset, seed, seal: self.seal() }
+    }
+
+    /// Stands for the secret, and does not give it away.
+    pub fn fingerprint(&self) -> u64 {
+        let hash = sha256(&[&self.secret.to_le_bytes()]);
+        u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
     }
 
     pub fn seal(&self) -> u64 {

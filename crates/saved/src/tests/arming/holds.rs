@@ -268,3 +268,25 @@ fn a_close_that_gets_no_clearance_is_listed_too() {
     assert!(rig.fires_first_state());
     assert_eq!(rig.held(), []);
 }
+
+#[test]
+fn damage_before_a_close_spares_it_unless_it_was_imported() {
+    let backup = backup_of(|rig| rig.arm_close(1, LOCK_HEIGHT));
+    for is_imported in [false, true] {
+        let mut rig = rig();
+        rig.submit(&[&spend(&[coin(7)], 500).build()]).unwrap();
+        if is_imported {
+            rig.restore(&backup)
+        } else {
+            rig.arm_close(1, LOCK_HEIGHT)
+        }
+        // The damage has taken the hold, which is the row of kind 9.
+        let is_hold = |(key, row): &(u64, Vec<u8>)| key >> 32 == 1 << 30 && row[17] & 0xf == 9;
+        let holds = Vec::from_iter(rig.disk.records().into_iter().filter(is_hold));
+        assert_eq!(holds.len(), usize::from(is_imported));
+        rig.disk.apply(holds.into_iter().map(|(key, _)| (key, None)));
+        rig.disk.set_damage(1);
+        rig.restart();
+        assert_eq!(rig.fires_first_state(), !is_imported);
+    }
+}

@@ -1,7 +1,7 @@
 //! Disks that lose rows, and bring them back.
 
 use super::*;
-use crate::SALVAGE_MARK;
+use crate::{Loss, SALVAGE_MARK};
 
 type Values = BTreeMap<u64, Vec<u8>>;
 
@@ -87,4 +87,57 @@ fn a_full_disk_gets_the_room_of_a_watch_back_and_keeps_the_tombstone_of_a_channe
     rig.change(disarm());
     rig.restore(&backup);
     assert_eq!(rig.rows().1, 0);
+}
+
+#[test]
+fn a_package_that_is_sent_again_before_the_restore_ends_no_arming() {
+    // The second arming has a member of its own, which goes on as a remainder.
+    let rung = |fee_sat| justice(fee_sat).outputs(2).lock_time(3);
+    let armings = [ladder(rung, 20), Arming { txs: vec![cheat()], ..ladder(rung, 20) }];
+    for (arming, is_new) in armings.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut home, resent, first_rung) = (rig(), justice(3_000).build(), rung(1_000).build());
+        home.submit(&[&cheat(), &if is_new { justice(500).build() } else { resent.clone() }])
+            .unwrap();
+        let mut emptied = rig();
+        // It takes every row for wanted.
+        emptied.audit = None;
+        emptied.disk.set_loss(Some(Loss::Missing));
+        emptied.take_key_of(&home);
+        assert!(emptied.relay(&[&cheat()]));
+        emptied.arm(arming.clone());
+        emptied.submit(&[&cheat(), &resent]).unwrap();
+        emptied.finish();
+        emptied.restart();
+        emptied.finish();
+        assert_eq!(emptied.state(&first_rung), None, "until then it is the wallet's last word");
+        emptied.restore(&home.backup());
+        assert!(emptied.saved.mark_complete());
+        emptied.finish();
+        emptied.audit = Some(Audit::default());
+        assert_eq!(emptied.rows().1, usize::from(!is_new));
+        (0..3).for_each(|_| emptied.mine(&[]));
+        emptied.finish();
+        assert_eq!(emptied.state(&first_rung).is_some(), !is_new);
+    }
+}
+
+#[test]
+fn the_disk_is_told_to_keep_abandonments_and_disarmings_twice_and_nothing_else() {
+    let (mut rig, payment) = (rig(), spend(&[coin(5)], 500).build());
+    let endings = |rig: &mut Rig| {
+        rig.finish();
+        rig.disk.records().iter().filter(|(key, bytes)| crate::is_ending(**key, bytes)).count()
+    };
+    (0..2).for_each(|channel| rig.guard(channel));
+    rig.submit(&[&spend(&[coin(5)], 200).build()]).unwrap();
+    rig.submit(&[&payment]).unwrap();
+    rig.change(unwatch());
+    assert_eq!(endings(&mut rig), 0);
+    rig.change(disarm());
+    assert_eq!(endings(&mut rig), 1, "the channel's tombstone");
+    rig.answer(Request::Abandon(payment.txid()));
+    assert_eq!(endings(&mut rig), 3, "the abandonment, and the payment's state");
+    let cheat = spend(&[coin(1)], 500).build();
+    rig.answer(Request::Abandon(spend(&[Utxo::of(&cheat, 0)], 900).build().txid()));
+    assert_eq!((endings(&mut rig), rig.rows().1), (5, 0), "the abandonment, and the tombstone");
 }

@@ -13,6 +13,7 @@ use crate::saved::entry::{self, EntryBuilder};
 use crate::saved::error::Failure;
 use crate::saved::index::Located;
 use crate::saved::segment::GROWTH_BYTES;
+use crate::saved::twins::Copies;
 
 /// The dead bytes that are put up with, as a fraction of the live ones.
 const LIVE_PER_DEAD: u64 = 4;
@@ -39,8 +40,8 @@ impl Log {
         {
             return false;
         }
-        let live_bytes = self.reader.index().live_bytes();
-        self.size_bytes() - live_bytes > live_bytes / LIVE_PER_DEAD + SLACK_BYTES
+        let live_bytes = self.reader.index().live_bytes() + self.twins.bytes();
+        self.size_bytes().saturating_sub(live_bytes) > live_bytes / LIVE_PER_DEAD + SLACK_BYTES
             || self.reader.has_suspect_segment()
             || self.can_renew_oldest()
     }
@@ -69,7 +70,7 @@ impl Log {
         let [oldest, next] = [0, 1].map(|at| self.reader.index().segments[at].clone());
         let mut position = self.cleaned_to.max(oldest.first_entry());
         let until = next.start.min(position + max_bytes);
-        let mut copies = EntryBuilder::new();
+        let mut copies = self.twins.copies();
         while position < until {
             let entry = match oldest.read_entry(position) {
                 Ok(entry) => entry,
@@ -82,7 +83,7 @@ impl Log {
             self.copy_live(position, &entry, &mut copies);
             position += entry.len() as u64;
         }
-        if !copies.is_empty() {
+        if let Some(copies) = copies.finish() {
             self.append(copies)?;
         }
         self.cleaned_to = position;
@@ -154,17 +155,17 @@ impl Log {
         };
         removed.map_err(Failure::Io)?;
         self.mending = Mending::Needless;
-        self.reader.index_mut().segments.remove(0);
+        self.twins.handle_removed(self.reader.index_mut().segments.remove(0).start);
         Ok(())
     }
 
-    fn copy_live(&self, position: u64, entry: &[u8], copies: &mut EntryBuilder) {
+    fn copy_live(&self, position: u64, entry: &[u8], copies: &mut Copies) {
         let index = self.reader.index();
         for change in entry::changes(entry) {
             if let Some(checksummed) = change.checksummed
                 && index.is_live(change.key, position + change.offset as u64)
             {
-                copies.push(change.key, Some(&checksummed[..checksummed.len() - CHECKSUM_BYTES]));
+                copies.push(change.key, &checksummed[..checksummed.len() - CHECKSUM_BYTES]);
             }
         }
     }

@@ -92,7 +92,8 @@ fn a_segment_from_another_store_is_damage() {
 fn salvaged(fixture: &Fixture) -> (Vec<Record>, bool) {
     let (disk, mut is_damaged) = (Disk::holding(fixture.disk.after_power_cut(0)), false);
     let dir = || Ok(Box::new(disk.clone()) as _);
-    let opened = open_or_salvage_log(dir, Path::new("test"), &[], || is_damaged = true);
+    let opened =
+        open_or_salvage_log(dir, Path::new("test"), (&[], NO_ENDINGS), |_| is_damaged = true);
     let Ok(Opened::Sound(log)) = opened else { panic!() };
     (log.reader().records().unwrap(), is_damaged)
 }

@@ -209,7 +209,14 @@ fn on_a_full_disk(
         let (done, result) = mpsc::channel();
         let done = Box::new(move |result| done.send(result).unwrap());
         queue
-            .send(Write { changes, spares, most_spares: ladders, is_ending: false, done })
+            .send(Write {
+                changes,
+                spares,
+                most_spares: ladders,
+                is_ending: false,
+                reading: 0,
+                done,
+            })
             .unwrap();
         result.recv().unwrap().is_ok()
     };
@@ -313,7 +320,14 @@ fn spares_without_a_name_outlast_restarts_and_lending_until_the_log_takes_their_
         for changes in [changes.clone(), changes] {
             let done = Box::new(drop);
             queue
-                .send(Write { changes, spares: Vec::new(), most_spares: 0, is_ending: false, done })
+                .send(Write {
+                    changes,
+                    spares: Vec::new(),
+                    most_spares: 0,
+                    is_ending: false,
+                    reading: 0,
+                    done,
+                })
                 .unwrap();
         }
         drop(queue);

@@ -5,12 +5,15 @@ mod disk;
 mod failures;
 mod salvage;
 mod shortages;
+mod spared;
+mod twins;
 mod unstamped;
 
 use std::collections::BTreeMap;
 
 use self::disk::{Disk, Files};
 use super::opening::open_log;
+use super::twins::NO_ENDINGS;
 use super::*;
 
 /// A log on a [`Disk`], and what it has acknowledged.
@@ -28,7 +31,7 @@ impl Fixture {
     }
 
     fn start(disk: Disk) -> Result<Self, Failure> {
-        let log = open_log(Box::new(disk.clone()), Path::new("test"))?;
+        let log = open_log(Box::new(disk.clone()), Path::new("test"), is_ending)?;
         let saved = log.reader().records().unwrap().into_iter().collect();
         Ok(Self { disk, log, saved })
     }
@@ -69,6 +72,11 @@ impl Fixture {
         }
         false
     }
+}
+
+/// Only the tests of twins write any.
+fn is_ending(_: u64, record: &[u8]) -> bool {
+    record.starts_with(b"ending")
 }
 
 /// Three segments, after others have been cleaned away.

@@ -7,7 +7,7 @@ use crate::saved::salvage::recall_unread;
 use crate::saved::segment::Segment;
 
 fn salvage(disk: &Disk) -> Result<Salvaged, Failure> {
-    salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"), &[], || {})
+    salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"), &[], |_| {})
 }
 
 /// Salvages `files`, and returns the keys of the fixture's records that they then lack.
@@ -46,7 +46,10 @@ fn without_record_1(fixture: &Fixture) -> Vec<Record> {
 fn start(disk: &Disk) -> (Result<Opened, Failure>, bool) {
     let mut is_damaged = false;
     let dir = || Ok(Box::new(disk.clone()) as _);
-    (open_or_salvage_log(dir, Path::new("test"), &[], || is_damaged = true), is_damaged)
+    (
+        open_or_salvage_log(dir, Path::new("test"), (&[], NO_ENDINGS), |_| is_damaged = true),
+        is_damaged,
+    )
 }
 
 #[test]
@@ -280,7 +283,7 @@ fn no_salvaged_store_opens_without_its_mark() {
         disk.fail(step, u32::MAX);
         let dir = || Ok(Box::new(disk.clone()) as _);
         let is_done =
-            salvage_log(dir, Path::new("test"), std::slice::from_ref(&mark), || {}).is_ok();
+            salvage_log(dir, Path::new("test"), std::slice::from_ref(&mark), |_| {}).is_ok();
         let left = restart(disk.after_power_cut(step.into()));
         assert!(left.map_or(!is_done, |marks| marks.contains(&mark)), "step {step}");
         is_done

@@ -11,8 +11,10 @@ fn a_lack_of_descriptors_or_memory_fails_the_start_and_is_no_damage() {
         for opens in 0..files.len() as i32 {
             let disk = Disk::holding(files.clone());
             disk.run_short(opens, errno);
-            let (dir, on_damage) = (|| Ok(Box::new(disk.clone()) as _), || panic!("it is marked"));
-            assert!(open_or_salvage_log(dir, Path::new("test"), &[], on_damage).is_err());
+            let (dir, on_damage) = (|| Ok(Box::new(disk.clone()) as _), |_| panic!("it is marked"));
+            assert!(
+                open_or_salvage_log(dir, Path::new("test"), (&[], NO_ENDINGS), on_damage).is_err()
+            );
             assert!(disk.after_kill() == files, "{errno} after {opens} files");
         }
     }

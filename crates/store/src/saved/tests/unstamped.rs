@@ -33,7 +33,7 @@ fn comes_back(mut files: Files, spoiled: &str) -> bool {
         }
     }
     let disk = Disk::holding(files);
-    let salvaged = salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"), &[], || {});
+    let salvaged = salvage_log(|| Ok(Box::new(disk.clone())), Path::new("test"), &[], |_| {});
     assert!(!salvaged.unwrap().damage.is_empty());
     restart(disk.after_kill()).unwrap().iter().any(|(key, _)| *key == ROW)
 }

@@ -156,12 +156,23 @@ impl World {
         (0..wallets::MAX_LOCK_BLOCKS).for_each(|_| self.mine());
         self.rest();
         self.rest();
-        let held = self.store.held().len();
+        let held = self.store.held();
         for (at, channel) in self.channels.iter().enumerate() {
             let has_fired = channel.shown.last() >= Some(&channel.acknowledged);
             self.require(!channel.is_owed || has_fired, &format!("channel {at} has not closed"));
         }
-        self.require(self.store.rows().1 == held, "a close is held without an alarm");
+        // A row that a submission has superseded stays as long as the mark. No other may have waited for that.
+        let shown = |world: &Self| Vec::from_iter(world.channels.iter().map(|it| it.shown.clone()));
+        let shown_before = shown(&self);
+        self.store.saved.mark_complete();
+        self.rest();
+        let still_held = self.store.held();
+        let had_alarms =
+            shown(&self) == shown_before && still_held.iter().all(|it| held.contains(it));
+        self.require(
+            had_alarms && self.store.rows().1 == still_held.len(),
+            "a close is held without an alarm",
+        );
     }
 }
 
