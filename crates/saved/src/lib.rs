@@ -9,7 +9,7 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `cramped`, `wish`, `timeline`, `lead`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
+//! | `account`, `stamps`, `seen`, `reached`, `memo`, `record`, `cramped`, `wish`, `limits`, `chain_status`, `supersede`, `ancestors`, `remainder`, `offer`, `completeness` | What a record is, and the rules. No state. |
 //! | `disk` | The format, and the writes that nobody waits for. |
 //! | `index`, `catalog`, `rotation`, `cache` | A small entry for every record, and a way to find it; the transactions of the pooled and the best. |
 //! | `shared` | The large undone ancestors, once for all records. |
@@ -27,6 +27,7 @@
 //! | `calls` | Submitting, abandoning and importing. |
 //! | `watch` | Watched outpoints and armed packages. Only the loader and the snapshot use it before this. |
 //! | `membership`, `divergence`, `watching` | What a group's log tells its member, and what is asked of the watcher. |
+//! | `merge` | At which stamps another store's backup is imported. |
 //! | `audit` | Holds all those endings to the ledger's rules. Only tests have it. |
 //!
 //! Only a start and a listing walk over all the records, because a watchtower has a million of them.
@@ -53,7 +54,6 @@ mod held_firings;
 mod held_queries;
 mod index;
 mod ladder;
-mod lead;
 mod limits;
 mod listing;
 mod loader;
@@ -93,7 +93,6 @@ mod supersede;
 mod survivors;
 #[cfg(test)]
 mod tests;
-mod timeline;
 mod transfer;
 mod trimmer;
 mod wakeups;
@@ -136,12 +135,11 @@ pub use held_queries::StatusQuery;
 pub use ladder::base::HeardHeights;
 pub use ladder::goal::Goal;
 pub use ladder::vetting::BadLadder;
-pub use lead::Lead;
 pub use listing::{LadderPosition, Listed, Listing, Query};
 pub use loader::LoadError;
 pub use log::Log;
 pub use memo::{BadClaim, BadLabel, Claim, Deadline, Label, Memo};
-pub use merge::{History, Merge, Raise};
+pub use merge::{Contested, History, Knowledge, Merge, MergePlan, Overlap};
 pub use output::{CallId, Output, Reply};
 use reconciler::{Checked, Reconciler};
 pub use record::{PackageId, RecordKind};
@@ -157,7 +155,6 @@ use startup_index::StartupIndex;
 pub use status::LocalStatus;
 pub use status::{Builders, PackageState, PackageStatus};
 pub use storage::{StorageError, Write, WriteId};
-pub use timeline::Timeline;
 pub use transfer::{Ancestor, Export, Import};
 pub use watch::ScanContext;
 use watch::Watcher;
@@ -509,11 +506,11 @@ impl Saved {
         Snapshot::of(&self.reconciler.records, self.watcher.snapshot())
     }
 
-    /// The same, to [keep the repeats](Snapshot::keep_repeats) for a backup with this lead. New calls follow those.
-    pub fn snapshot_behind(&self, lead: Lead) -> Snapshot {
-        let snapshot = self.snapshot();
-        self.reconciler.records.store.stamps.follow(lead.top(snapshot.records_and_rows()));
-        snapshot
+    /// Has the next calls follow this stamp, unless no import could have it.
+    pub fn follow_stamp(&self, stamp: Timestamp) {
+        if stamp <= Timestamp::MAX_IMPORTED {
+            self.reconciler.records.store.stamps.follow(stamp);
+        }
     }
 
     /// A number that every change of the records raises.

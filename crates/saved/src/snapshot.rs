@@ -13,7 +13,6 @@ use ferro_wire::WireError;
 use super::catalog::Entry;
 use super::disk::SavedReader;
 use super::disk::format::{Body, RecordState};
-use super::lead::{Lead, RepeatStamps};
 use super::listing::{Listed, rank_of};
 use super::record::{RecordKind, Submitter};
 use super::records::Records;
@@ -31,9 +30,6 @@ pub struct Snapshot {
     disk: Arc<dyn SavedReader>,
     shared: SharedView,
     watches: WatchSnapshot,
-    /// The places that are left once it keeps only repeats, latest first.
-    repeated: Option<Vec<usize>>,
-    stamps: RepeatStamps,
 }
 
 impl Snapshot {
@@ -45,8 +41,6 @@ impl Snapshot {
             disk: records.store.reader().frozen(),
             shared: records.shared.view(),
             watches,
-            repeated: None,
-            stamps: RepeatStamps::default(),
         }
     }
 
@@ -73,34 +67,6 @@ impl Snapshot {
             )
         });
         self.watches.sort();
-    }
-
-    /// In place of that, keeps only what must be imported here before a backup with this [`Lead`].
-    pub fn keep_repeats(&mut self, lead: Lead) -> Result<(), StorageError> {
-        self.entries.retain(|entry| !entry.is_in_doubt);
-        self.watches.sort_singly();
-        let (mut all, mut places) = (BTreeSet::new(), Vec::new());
-        for entry in &self.entries {
-            let is_imported = entry.is_imported || entry.serial.is_logged() && !entry.is_of_group;
-            let called_at = entry.was_armed.then(|| self.body(entry)).transpose()?;
-            all.extend(called_at.map(|body| (body.record.called_at(), is_imported)));
-            all.insert((entry.timestamp, is_imported));
-            places.push((entry.timestamp, places.len()));
-        }
-        for place in 0..self.watches.count() {
-            let (stamp, is_imported) = self.watches.stamp(place, |key| self.find(key))?;
-            all.insert((stamp, is_imported));
-            places.push((stamp, places.len()));
-        }
-        self.stamps = lead.repeats(&all);
-        places.retain(|(stamp, _)| self.stamps.has(*stamp));
-        places.sort_unstable();
-        self.repeated = Some(places.into_iter().rev().map(|(_, place)| place).collect());
-        Ok(())
-    }
-
-    pub(super) fn records_and_rows(&self) -> usize {
-        self.entries.len() + self.watches.row_count()
     }
 
     /// A record that is sent again after a loss would supersede a later one that pays less, unless the backup shows
@@ -170,21 +136,19 @@ impl Snapshot {
 
     /// How many records there are.
     pub fn count(&self) -> usize {
-        self.repeated.as_ref().map_or(self.entries.len() + self.watches.count(), Vec::len)
+        self.entries.len() + self.watches.count()
     }
 
     /// Reads the watched outpoints in this place, unless it is a package's. They come last.
     pub fn read_watches(&self, place: usize) -> Option<Result<WatchExport, StorageError>> {
-        let place = self.place(place).checked_sub(self.entries.len())?;
-        Some(self.watches.read(place, &self.stamps, |key| self.find(key)))
+        let place = place.checked_sub(self.entries.len())?;
+        Some(self.watches.read(place, |key| self.find(key)))
     }
 
     /// Reads the record in this place, as a restart at that moment would have found it.
     pub fn read(&self, place: usize) -> Result<Listed, StorageError> {
-        let entry = &self.entries[self.place(place)];
-        let entry = &Entry { timestamp: self.stamps.of(entry.timestamp), ..*entry };
-        let mut body = self.body(entry)?;
-        self.stamps.put_on(&mut body.record);
+        let entry = &self.entries[place];
+        let body = self.body(entry)?;
         let record_state = match entry.has_record_state {
             true => {
                 RecordState::decode(&self.get(entry.serial.state_key())?, body.record.rung_count())
@@ -193,10 +157,6 @@ impl Snapshot {
             false => RecordState::default(),
         };
         Ok(Listed::of_body(entry, body, record_state, &self.shared))
-    }
-
-    fn place(&self, place: usize) -> usize {
-        self.repeated.as_ref().map_or(place, |places| places[place])
     }
 
     fn body(&self, entry: &Entry) -> Result<Body, StorageError> {

@@ -1,7 +1,7 @@
 //! The one order of calls.
 //!
 //! Every call, row and firing takes its stamp here, above all that this node has given or met. No saved stamp ever
-//! changes. The driver keeps the highest outside the store, as its [ceiling](crate::SavedReader::ceiling), so a call
+//! changes, though a [merge](crate::merge) may give an import another. The driver keeps the highest outside the store, as its [ceiling](crate::SavedReader::ceiling), so a call
 //! that is made after a loss follows every backup, whatever the clock has done.
 //!
 //! Stamps may be far ahead of the clock, so the difference of two is no span of time.
@@ -11,7 +11,7 @@ use std::cell::Cell;
 use ferro_wire::Clock;
 
 /// Clocks that are set right differ by less than this.
-pub(crate) const MAX_SKEW_US: u64 = 1_000_000;
+const MAX_SKEW_US: u64 = 1_000_000;
 /// While a store's stamps are ahead of its clock, they rise by one for each call, and by ten seconds for each start.
 /// This is more than they do between a backup and an outage.
 const ROOM_US: u64 = 600_000_000;
@@ -35,11 +35,6 @@ impl Timestamp {
         Self(clock.unix_ms * 1_000)
     }
 
-    /// Whether it is later by more than right clocks differ.
-    pub fn is_ahead_of(self, other: Self) -> bool {
-        self.0.saturating_sub(other.0) > MAX_SKEW_US
-    }
-
     pub(crate) fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
@@ -56,8 +51,8 @@ impl Stamps {
         self.highest()
     }
 
-    /// Stamps that are ahead of the clock tell no time. So the calls after such an import must also follow those that
-    /// its store has gone on to take, and that a later merge may bring.
+    /// Stamps that are ahead of the clock tell no time. So the calls after such an import must not get the stamps that
+    /// its store has gone on to take, or a later merge could take two calls for one.
     pub fn leave_room(&self, clock: Clock) {
         let Timestamp(imported) = self.highest_imported();
         if imported > Timestamp::at(clock).0 + MAX_SKEW_US {

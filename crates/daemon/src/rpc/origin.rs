@@ -1,8 +1,6 @@
 //! Whose records a copy has, and the one comparison between two copies.
 
-use std::time::{SystemTime, UNIX_EPOCH};
-
-use ferro_node::{Call, GroupStatus, Lead, Node, Timeline, Timestamp};
+use ferro_node::{Call, GroupStatus, Knowledge, Node, Overlap, Timestamp};
 use ferro_wire::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -36,12 +34,6 @@ pub struct Origin {
     /// Its highest stamp, or 0 if an earlier release has made it.
     #[serde(default)]
     pub stamp: u64,
-    /// What its node's clock said, in microseconds.
-    #[serde(default)]
-    pub clock: u64,
-    /// The spans of its stamps that were ahead of the clock, as a [`Timeline`] has them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub ahead: Vec<[u64; 4]>,
 }
 
 impl Origin {
@@ -60,34 +52,13 @@ impl Origin {
                 (node.store_id().to_string(), position, store.runs.at(position))
             }
         };
-        let clock = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (stamp, clock) = (node.highest_stamp().0, clock.as_micros() as u64);
-        let ahead = store.ceiling.timeline(Timestamp(stamp), Timestamp(clock)).spans();
-        Self { id, position, complete, runs, members, stamp, clock, ahead }
+        Self { id, position, complete, runs, members, stamp: node.highest_stamp().0 }
     }
 
-    /// Whether stamps may not give the order of this store's calls and those of another's `backup`.
-    pub fn may_misorder(&self, backup: &Self) -> bool {
-        self.id != backup.id && !(self.ahead.is_empty() && backup.ahead.is_empty())
-    }
-
-    /// When the calls of a `backup` were made. One from the future comes before all of this store's.
-    pub fn timeline_of(&self, backup: &Self) -> Timeline {
-        match Timestamp(backup.clock).is_ahead_of(Timestamp(self.clock)) {
-            true => Timeline::of(&[[0, u64::MAX, 1, 1]]),
-            false => Timeline::of(&backup.ahead),
-        }
-    }
-
-    /// Whether one of the two has had records of the other.
-    fn is_related(&self, other: &Self) -> bool {
-        other.reaches().any(|reach| is_named(&reach) && self.names(reach.run))
-    }
-
-    /// That of a backup whose stamps this store's calls have not followed, since neither has had the other's records.
-    pub fn lead_of(&self, backup: &Self) -> Option<Lead> {
-        (self.clock > 0 && self.id != backup.id && !self.is_related(backup)).then_some(())?;
-        Lead::of(Timestamp(backup.stamp), Timestamp(backup.clock), Timestamp(self.clock))
+    /// Which of other stores' calls it has seen.
+    pub fn knowledge(&self) -> Knowledge {
+        let id = faster_hex::hex_decode_vec(self.id.as_bytes()).unwrap_or_default();
+        Knowledge::new(&id, Timestamp(self.stamp), self.runs.iter().map(|it| (it.run, it.position)))
     }
 
     /// Whether this is known to have every record of `other`, or else to have ended it.
@@ -135,10 +106,18 @@ fn is_named(reach: &Reach) -> bool {
 #[derive(Deserialize)]
 pub(super) struct Restored {
     restored: Origin,
+    /// If that is another store's, the stamps of an [`Overlap`].
+    overlap: Option<[u64; 2]>,
+}
+
+/// The word of a restore that the node's next calls must follow this stamp.
+#[derive(Deserialize)]
+pub(super) struct Follow {
+    pub follow: u64,
 }
 
 impl Restored {
-    /// Notes that on the disk, or in a group's log. Of another store it keeps only the name of the last run,
+    /// Notes that on the disk, or in a group's log. Of another store it keeps the overlap, the name of the last run,
     /// and its position if that was a group of the same members.
     pub(super) async fn note(self, backend: &Backend) -> Result<(), RpcError> {
         let (store, copy) = (backend.store.clone(), self.restored);
@@ -148,6 +127,10 @@ impl Restored {
         let id = group.map_or_else(|| store.id().to_string(), |id| faster_hex::hex_string(&id));
         let last = copy.reaches().last().filter(is_named).map(|it| Reach { position: 0, ..it });
         let mut runs = if id == copy.id { copy.reaches().collect() } else { Vec::from_iter(last) };
+        if let Some([had, common]) = self.overlap.map(|it| it.map(Timestamp)) {
+            let notes = copy.knowledge().notes(Overlap { had, common }).into_iter();
+            runs.extend(notes.map(|(run, position)| Reach { run, position }));
+        }
         if group.is_some() {
             if id != copy.id
                 && members == copy.members
@@ -165,6 +148,12 @@ impl Restored {
 impl FromArg for Restored {
     fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
         args::parse(json, "an object with `restored`")
+    }
+}
+
+impl FromArg for Follow {
+    fn from_arg(json: &RawValue) -> Result<Self, RpcError> {
+        args::parse(json, "an object with `follow`")
     }
 }
 

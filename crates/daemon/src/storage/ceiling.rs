@@ -2,8 +2,6 @@
 //!
 //! The file is written before each write of the store is acknowledged, so a kill loses nothing of it. It is synced
 //! only once it has risen by [`MARGIN_US`], which bounds what a power cut can lose.
-//!
-//! Behind the stamp it has the node's [`Timeline`], which changes only while stamps are ahead of the clock.
 
 use std::fs::{self, File};
 use std::io;
@@ -13,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use ferro_node::{Timeline, Timestamp};
+use ferro_node::Timestamp;
 
 const MARGIN_US: u64 = 10_000_000;
 
@@ -27,7 +25,6 @@ pub(crate) struct Ceiling {
 struct State {
     file: Option<Arc<File>>,
     written_us: u64,
-    timeline: Timeline,
     /// What the file held when its last sync began.
     synced_us: u64,
     has_warned: bool,
@@ -36,22 +33,13 @@ struct State {
 impl Ceiling {
     pub(super) fn at(path: PathBuf) -> Self {
         let bytes = fs::read(&path).unwrap_or_default();
-        let (written_us, timeline) = decode(&bytes).unwrap_or_default();
-        Self { path, state: Mutex::new(State { written_us, timeline, ..State::default() }) }
-    }
-
-    /// That of a node with this `highest` stamp.
-    pub(crate) fn timeline(&self, highest: Timestamp, now: Timestamp) -> Timeline {
-        let state = self.state.lock().expect("a panic ends the process");
-        let mut timeline = state.timeline.clone();
-        timeline.note(Timestamp(state.written_us), highest, now);
-        timeline
+        let written_us = decode(&bytes).unwrap_or_default();
+        Self { path, state: Mutex::new(State { written_us, ..State::default() }) }
     }
 
     /// What the stamps of this run must be above.
     ///
-    /// A clock that has not gone back has passed all that a power cut can have lost. Stamps then stay with it, so that
-    /// they can still be compared with those of another store.
+    /// A clock that has not gone back has passed all that a power cut can have lost. Stamps then stay with it.
     pub(super) fn at_start(&self, now: SystemTime) -> Timestamp {
         let written_us = self.state.lock().expect("a panic ends the process").written_us;
         let now_us = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros();
@@ -75,10 +63,7 @@ impl Ceiling {
     }
 
     fn write(&self, stamp_us: u64, state: &mut State) -> io::Result<()> {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (now, mut timeline) = (Timestamp(now.as_micros() as u64), state.timeline.clone());
-        let has_changed = timeline.note(Timestamp(state.written_us), Timestamp(stamp_us), now);
-        let bytes = encode(stamp_us, (has_changed || state.file.is_none()).then_some(&timeline));
+        let bytes = encode(stamp_us);
         let file = match &mut state.file {
             Some(file) => file,
             none => {
@@ -89,7 +74,7 @@ impl Ceiling {
             }
         };
         file.write_all_at(&bytes, 0)?;
-        (state.written_us, state.timeline) = (stamp_us, timeline);
+        state.written_us = stamp_us;
         if stamp_us - state.synced_us >= MARGIN_US {
             // No call waits for a second disk.
             let file = file.clone();
@@ -100,20 +85,14 @@ impl Ceiling {
     }
 }
 
-/// The stamp, then the number of spans and their numbers. Each has its complement, so that damage cannot pass for one.
-fn encode(stamp_us: u64, timeline: Option<&Timeline>) -> Vec<u8> {
-    let spans = timeline.map(Timeline::spans);
-    let count = spans.as_ref().map(|spans| spans.len() as u64);
-    let numbers = [stamp_us].into_iter().chain(count).chain(spans.into_iter().flatten().flatten());
-    numbers.flat_map(|number| [number, !number]).flat_map(u64::to_le_bytes).collect()
+/// The stamp and its complement, so that damage cannot pass for one. d8508d99 wrote more behind those.
+fn encode(stamp_us: u64) -> Vec<u8> {
+    [stamp_us, !stamp_us].map(u64::to_le_bytes).concat()
 }
 
-fn decode(bytes: &[u8]) -> Option<(u64, Timeline)> {
-    let words = bytes.as_chunks().0.as_chunks().0.iter().map(|it| it.map(u64::from_le_bytes));
-    let numbers = Vec::from_iter(words.map_while(|[it, other]| (it == !other).then_some(it)));
-    let spans = numbers.get(2..).unwrap_or_default().as_chunks().0;
-    let count = spans.len().min(numbers.get(1).map_or(0, |count| *count as usize));
-    Some((*numbers.first()?, Timeline::of(&spans[..count])))
+fn decode(bytes: &[u8]) -> Option<u64> {
+    let stamp_us = u64::from_le_bytes(*bytes.first_chunk()?);
+    bytes.starts_with(&encode(stamp_us)).then_some(stamp_us)
 }
 
 #[cfg(test)]

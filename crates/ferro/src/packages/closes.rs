@@ -2,16 +2,13 @@
 
 use ferro_rpc::client::Client;
 use ferro_rpc::info::Status;
-use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::transfer::call_each;
+use super::transfer::tell;
 
 /// Has the node take no new state in a slot, since the store that the backup is of could still publish the one before.
 pub async fn fence(client: &Client) -> anyhow::Result<()> {
-    for reply in call_each(client, "importpackage", &[[json!({"foreign": true})]]).await? {
-        reply.parse::<IgnoredAny>()?;
-    }
+    tell(client, json!({"foreign": true})).await?;
     eprintln!(
         "This is another store's backup, so slots take no new state here until you call \
          `markcomplete`. First stop that store, so that it cannot start by itself"

@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
 use ferro_daemon::config::text_reader;
+use ferro_daemon::rpc::History;
 use indicatif::ProgressBar;
 use serde::Deserialize;
 
@@ -13,6 +14,7 @@ use serde::Deserialize;
 #[serde(default)]
 pub(super) struct Line {
     pub record: Option<String>,
+    pub stamp: u64,
     pub kind: String,
     pub state: String,
     pub entries: Option<usize>,
@@ -26,6 +28,13 @@ impl Line {
 
     pub fn bytes(&self) -> Option<Vec<u8>> {
         faster_hex::hex_decode_vec(self.record.as_ref()?.as_bytes()).ok()
+    }
+
+    /// That of its latest call. An entry of many rows has those only in its record.
+    pub fn highest_stamp(&self) -> u64 {
+        let mut rows = History::default();
+        (self.stamp == 0).then(|| self.bytes().map(|bytes| rows.add(&bytes)));
+        self.stamp.max(rows.highest().0)
     }
 
     pub fn has_ended(&self) -> bool {

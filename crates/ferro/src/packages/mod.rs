@@ -6,7 +6,7 @@
 mod backup;
 mod closes;
 mod lines;
-mod order;
+mod merge;
 mod origin;
 mod restore;
 mod transfer;
@@ -33,7 +33,7 @@ pub enum Args {
         /// Add them to whatever it has. Some that were bumped or abandoned since may come back
         #[arg(long)]
         merge: bool,
-        /// Go on although a wrong clock leaves the order of some calls open. Wallets have made those again
+        /// Succeed although the two stores disagree on some records. The node's word stands on those
         #[arg(long, requires = "merge")]
         settled: bool,
     },

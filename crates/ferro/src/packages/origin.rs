@@ -73,9 +73,4 @@ impl Head {
             ),
         }
     }
-
-    /// Its origin, if it is a backup of `target`.
-    pub fn own_of(&self, target: &Origin) -> Option<&Origin> {
-        self.store.as_ref().filter(|own| own.id == target.id)
-    }
 }

@@ -6,16 +6,18 @@ use std::iter;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use ferro_daemon::rpc::{Origin, Raise};
+use ferro_daemon::rpc::{MergePlan, Origin};
 use ferro_rpc::client::Client;
+use indicatif::ProgressBar;
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::json;
 
 use super::lines::{Line, lines_of};
 use super::origin::{Head, Verdict};
-use super::transfer::{DIGITS_PER_BATCH, Failures, call_each, import};
-use super::{closes, list, order, progress};
+use super::transfer::{DIGITS_PER_BATCH, Failures, import, tell};
+use super::{closes, list, merge, progress};
+
+type Lines = Box<dyn Iterator<Item = io::Result<Vec<u8>>>>;
 
 /// The records that a restore has yet to send, and what became of the others.
 #[derive(Default)]
@@ -26,7 +28,8 @@ struct Batch {
     skips_ended: bool,
     /// Whether some are not armed. Those may need an ancestor that comes before them, and the best should be first.
     is_ordered: bool,
-    raise: Option<Raise>,
+    plan: MergePlan,
+    highest_stamp: u64,
     outcomes: BTreeMap<String, usize>,
     failures: Failures,
 }
@@ -68,28 +71,51 @@ pub async fn run(
         ));
     }
     let backup = head.store.clone().unwrap_or_default();
-    let raise =
-        order::prepare(client, (&store, &backup), (!is_empty).then_some(path), settled).await;
-    let raise = raise.context("nothing was restored")?;
-    if head.store.as_ref().is_some_and(|backup| backup.id != store.id) {
+    let (lines, is_foreign) = (iter::once(Ok(first)).chain(lines), backup.id != store.id);
+    let (plan, lines) = if is_foreign && !is_empty {
+        let (first, second) = twice(path, lines)?;
+        (
+            merge::plan(client, (&store, &backup), first).await.context("nothing was restored")?,
+            second,
+        )
+    } else {
+        tell(client, json!({"follow": backup.stamp})).await?;
+        (MergePlan::default(), Box::new(lines) as Lines)
+    };
+    if is_foreign && head.store.is_some() {
         closes::fence(client).await?;
     }
-    let batch = Batch { skips_ended, raise, ..Batch::default() };
-    let mut summary = import_all(client, batch, iter::once(Ok(first)).chain(lines)).await?;
+    let mut batch = Batch { skips_ended, plan, ..Batch::default() };
+    let mut summary = import_all(client, &mut batch, lines).await?;
     bar.finish_and_clear();
     closes::tell_of_held(client).await;
     // What has been lost meanwhile may be some of these.
     let now = list::<Target>(client, options).await?.store;
-    let own = head.own_of(&store).filter(|_| store.runs.is_empty() || now.includes(&store));
-    let other = head.store.clone().filter(|other| other.id != store.id);
-    if let Some(origin) = own.cloned().or(other) {
-        let reply = call_each(client, "importpackage", &[[json!({"restored": origin})]]).await?;
-        reply.into_iter().try_for_each(|reply| reply.parse::<IgnoredAny>().map(drop))?;
+    let has_all = store.runs.is_empty() || now.includes(&store);
+    if head.store.is_some() && (is_foreign || has_all) {
+        let Batch { plan: MergePlan { overlap, .. }, highest_stamp, .. } = &batch;
+        let overlap =
+            if is_empty { [*highest_stamp; 2] } else { [overlap.had.0, overlap.common.0] };
+        // An incomplete store may yet get back calls that this backup lacks.
+        let overlap = (is_foreign && has_all && backup.complete).then_some(overlap);
+        tell(client, json!({"restored": backup, "overlap": overlap})).await?;
     }
     if merges && !is_empty {
         summary += ". Some that were bumped or abandoned since the backup may be back";
     }
-    Ok(summary + advice(&now))
+    merge::report(&batch.plan, summary + advice(&now), settled)
+}
+
+/// Two passes over the `lines` of the file at `path`. Those of a pipe are kept in memory.
+fn twice(
+    path: &Path,
+    lines: impl Iterator<Item = io::Result<Vec<u8>>> + 'static,
+) -> io::Result<(Lines, Lines)> {
+    if path.is_file() {
+        return Ok((Box::new(lines_of(path, &ProgressBar::hidden())?), Box::new(lines)));
+    }
+    let all: Vec<_> = lines.collect::<io::Result<_>>()?;
+    Ok((Box::new(all.clone().into_iter().map(Ok)), Box::new(all.into_iter().map(Ok))))
 }
 
 /// No restore makes a store complete, since no backup shows that nothing was saved after it.
@@ -102,11 +128,7 @@ fn advice(store: &Origin) -> &'static str {
     }
 }
 
-async fn import_all(
-    client: &Client,
-    mut batch: Batch,
-    lines: impl Iterator<Item = io::Result<Vec<u8>>>,
-) -> anyhow::Result<String> {
+async fn import_all(client: &Client, batch: &mut Batch, lines: Lines) -> anyhow::Result<String> {
     let mut expected = None;
     for line in lines {
         let line = Line::read(&line?);
@@ -128,10 +150,13 @@ async fn import_all(
 
 impl Batch {
     async fn add(&mut self, line: Line, client: &Client) -> anyhow::Result<()> {
-        let raised = self.raise.as_ref().and_then(|raise| raise.apply(&line.bytes()?));
-        if self.skips_ended && line.has_ended() {
+        self.highest_stamp = self.highest_stamp.max(line.highest_stamp());
+        let bytes = (!self.plan.is_plain()).then(|| line.bytes()).flatten();
+        let planned =
+            bytes.map(|bytes| self.plan.apply(&bytes).map(|it| faster_hex::hex_string(&it)));
+        if self.skips_ended && line.has_ended() || planned == Some(None) {
             self.count("ended".to_owned());
-        } else if let Some(record) = raised.map(|it| faster_hex::hex_string(&it)).or(line.record) {
+        } else if let Some(record) = planned.flatten().or(line.record) {
             self.is_ordered |= line.state != "armed";
             self.digits += record.len();
             self.records.push(record);

@@ -8,7 +8,9 @@ use ferro_rpc::client::{CallError, Client, Reply};
 use ferro_rpc::error::Code;
 use ferro_rpc::requests::MAX_REQUEST_BYTES;
 use futures_util::{StreamExt, stream};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 /// Records that are imported together, and share a sync. Few enough not to hold up a rescue.
@@ -49,6 +51,12 @@ pub async fn call_each(
             Some(_) => sleep(RETRY_PAUSE).await,
         }
     }
+}
+
+/// Gives the node a word of the restore's own.
+pub async fn tell(client: &Client, word: Value) -> Result<(), CallError> {
+    let reply = call_each(client, "importpackage", &[[word]]).await?.remove(0);
+    reply.parse::<IgnoredAny>().map(drop)
 }
 
 impl Failures {

@@ -59,9 +59,9 @@ impl Node {
         self.saved.snapshot()
     }
 
-    /// The same, before a restore of a backup with this lead.
-    pub fn snapshot_saved_behind(&self, lead: crate::Lead) -> crate::Snapshot {
-        self.saved.snapshot_behind(lead)
+    /// Has the next calls follow a backup's stamps, before that is imported.
+    pub fn follow_stamp(&self, stamp: crate::Timestamp) {
+        self.saved.follow_stamp(stamp);
     }
 
     /// A number that every change of the saved records raises.

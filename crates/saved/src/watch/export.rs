@@ -9,8 +9,7 @@ use super::request::{Step, WatchChange};
 use super::row::{Finding, Item, Key, Removal, Row, Stamped};
 use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, decode, missing};
-use crate::lead::RepeatStamps;
-use crate::merge::{History, Subject, Wish};
+use crate::merge::{History, Subject, Trigger};
 use crate::transfer::{sealed, unsealed};
 use crate::{StorageError, Timestamp};
 
@@ -28,7 +27,6 @@ pub(crate) struct WatchSnapshot {
     armed: RowSlotSet,
     /// Where each record begins, once it is sorted.
     starts: Vec<RowSlot>,
-    rows_per_record: usize,
 }
 
 /// Some watched outpoints with their spends, an armed record, or else some tombstones.
@@ -46,34 +44,13 @@ impl WatchSnapshot {
     pub(super) fn of(table: &Table) -> Self {
         let [tombstones, watches, armed] =
             [&table.tombstones, &table.watches, &table.armed].map(RowSlotSet::clone);
-        Self { tombstones, watches, armed, starts: Vec::new(), rows_per_record: ROWS_PER_RECORD }
+        Self { tombstones, watches, armed, starts: Vec::new() }
     }
 
     pub fn sort(&mut self) {
         let small = [&self.tombstones, &self.watches].into_iter();
-        let starts =
-            small.flat_map(|set| set.members_from(RowSlot(0)).step_by(self.rows_per_record));
+        let starts = small.flat_map(|set| set.members_from(RowSlot(0)).step_by(ROWS_PER_RECORD));
         self.starts = starts.chain(self.armed.members_from(RowSlot(0))).collect();
-    }
-
-    /// The same, with a record for each row.
-    pub fn sort_singly(&mut self) {
-        self.rows_per_record = 1;
-        self.sort();
-    }
-
-    pub fn row_count(&self) -> usize {
-        self.tombstones.len() + self.watches.len() + self.armed.len()
-    }
-
-    /// That of the first row in this place, and whether it was imported.
-    pub fn stamp(
-        &self,
-        place: usize,
-        get: impl Fn(u64) -> Result<Option<Vec<u8>>, StorageError>,
-    ) -> Result<(Timestamp, bool), StorageError> {
-        let row: Option<Row> = decode(get(Key::Row(self.starts[place]).number())?.as_deref())?;
-        row.map(|row| (row.stamp, row.is_copy)).ok_or_else(missing)
     }
 
     pub fn has_armed(&self) -> bool {
@@ -88,14 +65,13 @@ impl WatchSnapshot {
     pub fn read(
         &self,
         place: usize,
-        stamps: &RepeatStamps,
         get: impl Fn(u64) -> Result<Option<Vec<u8>>, StorageError>,
     ) -> Result<WatchExport, StorageError> {
         let (start, mut items, mut spender_bytes) = (self.starts[place], Vec::new(), 0);
         let (set, count) = match start {
             _ if self.armed.contains(start) => (&self.armed, 1),
-            _ if self.watches.contains(start) => (&self.watches, self.rows_per_record),
-            _ => (&self.tombstones, self.rows_per_record),
+            _ if self.watches.contains(start) => (&self.watches, ROWS_PER_RECORD),
+            _ => (&self.tombstones, ROWS_PER_RECORD),
         };
         for slot in set.members_from(start).take(count) {
             let row: Row = decode(get(Key::Row(slot).number())?.as_deref())?.ok_or_else(missing)?;
@@ -105,7 +81,7 @@ impl WatchSnapshot {
                 spender_bytes += spender.tx.as_ref().map_or(0, |tx| tx.bytes().len());
                 spender.tx.take_if(|_| spender_bytes > MAX_SPENDER_BYTES);
             }
-            items.push((Stamped(row.item, Some(stamps.of(row.stamp))), finding));
+            items.push((Stamped(row.item, Some(row.stamp)), finding));
         }
         let Stamped(first, stamp) = &items[0].0;
         let outpoints = if first.watched().is_some() { items.len() } else { 0 };
@@ -130,33 +106,38 @@ impl WatchChange {
     pub(crate) fn tell(&self, history: &mut History) {
         for step in &self.steps {
             let Step::Add(Stamped(item, Some(stamp)), _) = step else { continue };
-            let wish = match item {
+            let call = (*stamp, item.owner());
+            let (subject, is_ending) = match item {
                 Item::Armed(armed) => {
                     let arming = armed.open().expect("an import is checked");
-                    let terms = (Some(&armed.memo), armed.blocks());
-                    history.note_wanted(*stamp, arming.all_txs(), armed.funding, terms);
-                    None
+                    let rungs = armed.ladder.map_or(0, |(rungs, _)| rungs as usize);
+                    let Armed { funding, awaited, memo, .. } = &**armed;
+                    let trigger = Trigger { funding: *funding, awaited, blocks: armed.blocks() };
+                    history.add_armed(
+                        call,
+                        (&Vec::from_iter(arming.all_txs()), rungs),
+                        &trigger,
+                        memo,
+                    );
+                    continue;
                 }
-                Item::Watch(coin, _) => Some((Subject::Watch(*coin), Wish::Keep(0))),
-                Item::Tombstone(removal, _) => match *removal {
-                    Removal::Watch(coin) => Some((Subject::Watch(coin), Wish::End)),
-                    Removal::Armed(txid) => Some((Subject::Tx(txid), Wish::End)),
-                    Removal::Channel(funding) => Some((Subject::Channel(funding), Wish::End)),
-                    Removal::Claims(..) | Removal::Copies(..) => None,
-                },
-                Item::HandOver(_) | Item::Hold(_) => None,
+                Item::Watch(coin, _) => (Subject::Watch(*coin), false),
+                Item::Tombstone(Removal::Watch(coin), _) => (Subject::Watch(*coin), true),
+                Item::Tombstone(Removal::Armed(txid), _) => (Subject::Tx(*txid), true),
+                Item::Tombstone(Removal::Channel(funding), _) => (Subject::Channel(*funding), true),
+                _ => continue,
             };
-            history.note(*stamp, wish);
+            history.add_plain(call, subject, is_ending);
         }
     }
 
-    /// The bytes of an import with those of its stamps changed that are among `stamps`, if there are any.
-    pub(crate) fn export_with(self, stamps: &RepeatStamps) -> Option<Vec<u8>> {
+    /// The bytes of an import with other stamps, if any of those differs.
+    pub(crate) fn export_with(self, restamp: impl Fn(Timestamp) -> Timestamp) -> Option<Vec<u8>> {
         let (mut items, mut is_changed) = (Vec::new(), false);
         for step in self.steps {
             let Step::Add(Stamped(item, stamp), finding) = step else { continue };
-            is_changed |= stamp.is_some_and(|stamp| stamps.has(stamp));
-            items.push((Stamped(item, stamp.map(|it| stamps.of(it))), finding.map(|it| *it)));
+            is_changed |= stamp.map(&restamp) != stamp;
+            items.push((Stamped(item, stamp.map(&restamp)), finding.map(|it| *it)));
         }
         is_changed.then(|| record_of(&items))
     }

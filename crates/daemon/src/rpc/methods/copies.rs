@@ -21,7 +21,7 @@ use crate::rpc::error::{Code, RpcError};
 use crate::rpc::json::{Hex, Id};
 use crate::rpc::member::require_all_commits;
 use crate::rpc::method::{Kind, Method, Param};
-use crate::rpc::origin::{Origin, Restored};
+use crate::rpc::origin::{Follow, Origin, Restored};
 use crate::rpc::plan::{Answer, Plan, read_between_writes, storage_failed, unexpected};
 use crate::rpc::reply::on_worker;
 use crate::rpc::snapshots::Cursor;
@@ -52,12 +52,11 @@ pub(super) const METHODS: &[Method] = &[
              - `snapshot`: list one moment's records. Repeat it on every page, unfiltered. A \
              restart, an idle minute or four later snapshots end it (-8)\n  \
              - `store`: on a first page, identify the store. Without it, a member that has no \
-             leader gives -28\n  \
-             - `behind`: a backup's `store`. The snapshot lists what to import first",
+             leader gives -28",
         )],
         result: "`{packages: [{id, stamp, account?, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height, goal}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
-                 total, unreadable?, store?: {id, position, complete, runs?, members?, stamp, clock, ahead?}}`. `id` is the same on every \
+                 total, unreadable?, store?: {id, position, complete, runs?, members?, stamp}}`. `id` is the same on every \
                  node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `watches` or \
                  `removals`. \
                  `state` is as in `getpackagestatus`, or `abandoned` or `superseded`. `feerate` is \
@@ -83,7 +82,7 @@ pub(super) const METHODS: &[Method] = &[
             Kind::Object,
             "an entry of `listpackages`, or only its `record`. Before another store's entries, \
              `{foreign: true}` has slots take no new state until `markcomplete`. After all of a snapshot's, \
-             `{restored: store}` tells the node that it has had them.",
+             `{restored: store}` tells the node that it has had them. `{follow: stamp}` puts its next calls above that.",
         )],
         result: "`{outcome}`: `saved`, `known` if this node has that copy or a later one, \
                  `superseded` if it has a later package that ends it, or `buried` if it has ended \
@@ -107,9 +106,6 @@ fn listpackages(args: &Args) -> Result<Plan, RpcError> {
     };
     if options.snapshot {
         return page_of_snapshot(options, limit, origin);
-    }
-    if options.behind.is_some() {
-        return Err(Code::InvalidParameter.because("`behind` needs `snapshot` and `store`"));
     }
     if options.state.as_deref() == Some("armed") {
         return page_of_armed(args, options, limit);
@@ -149,12 +145,12 @@ fn page_of_armed(args: &Args, options: Options, limit: usize) -> Result<Plan, Rp
 }
 
 fn page_of_snapshot(
-    mut options: Options,
+    options: Options,
     limit: usize,
     origin: impl FnOnce(&Node, &Identity) -> Result<Option<Origin>, RpcError> + Send + 'static,
 ) -> Result<Plan, RpcError> {
     let bad = |why: &str| Code::InvalidParameter.because(why);
-    let (brief, backup) = (options.brief, options.behind.take());
+    let brief = options.brief;
     let cursor = options.after.as_deref().map(Cursor::from_str).transpose();
     let cursor = cursor.map_err(|_| bad("`after` is not from a snapshot"))?;
     let filters = Options {
@@ -173,27 +169,17 @@ fn page_of_snapshot(
             Some(cursor) => (cursor, None),
             None => {
                 let store = backend.store.clone();
-                let take = move |node: &Node| {
-                    let origin = origin(node, &store)?;
-                    let lead = backup.map(|backup| origin.as_ref()?.lead_of(&backup));
-                    let lead = lead.map(|it| it.ok_or_else(|| bad("No call need follow that")));
-                    let lead = lead.transpose()?;
-                    let snapshot = lead.map(|lead| node.snapshot_saved_behind(lead));
-                    Ok((origin, lead, snapshot.unwrap_or_else(|| node.snapshot_saved())))
-                };
-                let ((origin, lead, mut snapshot), position) =
+                let take = move |node: &Node| Ok((origin(node, &store)?, node.snapshot_saved()));
+                let ((origin, mut snapshot), position) =
                     read_between_writes(&backend, take).await?;
                 if snapshot.position() != position {
                     return Err(Code::NotReady.because("The node was too busy to take a snapshot"));
                 }
                 let sorted = on_worker(move || {
-                    match lead {
-                        Some(lead) => snapshot.keep_repeats(lead)?,
-                        None => snapshot.sort(),
-                    }
-                    Ok(snapshot)
+                    snapshot.sort();
+                    snapshot
                 });
-                let sorted = sorted.await.map_err(|error| storage_failed(&error))?;
+                let sorted = sorted.await;
                 (backend.snapshots.open(sorted), origin)
             }
         };
@@ -233,6 +219,12 @@ fn importpackage(args: &Args) -> Result<Plan, RpcError> {
         }
         Err(_) if let Ok(Foreign { foreign: true }) = args.required("package") => {
             return Ok(import(Call::Watch(WatchChange::fence())));
+        }
+        Err(_) if let Ok(Follow { follow }) = args.required("package") => {
+            return Ok(Plan::task(async move |backend| {
+                backend.node.read(move |node| node.follow_stamp(Timestamp(follow))).await?;
+                Answer::of(Imported { outcome: "known" })
+            }));
         }
         exported => exported?,
     };
@@ -287,7 +279,6 @@ struct Options {
     state: Option<String>,
     txid: Option<Txid>,
     ids: Option<Vec<String>>,
-    behind: Option<Origin>,
 }
 
 impl Options {

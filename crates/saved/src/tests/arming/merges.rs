@@ -1,105 +1,269 @@
-//! Two stores take calls in turns while their clocks are sometimes fast, and are then merged.
+//! Stores take calls apart, under any clocks, and are merged as `ferro packages restore` does that.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::{History, Lead, Merge, Timeline};
+use crate::{Contested, History, Knowledge, LadderSubmission, Merge, MergePlan};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
-/// A store, and what its driver keeps beside the key.
+/// What a wallet can want or end. Each has coins of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Thing {
+    Justice,
+    Watch,
+    Close,
+    Payment,
+    /// It is bumped by packages, and sent again with other deadlines.
+    Ladder,
+    /// It is only ever bumped.
+    Bumped,
+}
+
+const THINGS: [Thing; 6] =
+    [Thing::Justice, Thing::Watch, Thing::Close, Thing::Payment, Thing::Ladder, Thing::Bumped];
+
+/// The naive model: every call that a store has heard of, and those of them that a later one had heard of too.
+#[derive(Clone, Default)]
+struct Heard {
+    calls: BTreeMap<u32, (Thing, bool)>,
+    outdated: BTreeSet<u32>,
+}
+
+/// A store, and what its driver keeps.
 struct Side {
     rig: Rig,
-    timeline: Timeline,
-    ceiling: Timestamp,
+    id: [u8; 4],
+    notes: BTreeMap<u64, u64>,
+    heard: Heard,
+}
+
+struct Backup {
+    id: [u8; 4],
+    lines: Vec<Vec<u8>>,
+    knowledge: Knowledge,
+    heard: Heard,
+}
+
+fn close() -> Tx {
+    spend(&[coin(1)], 900).lock_time(500).build()
+}
+
+fn payment(number: u32, fee_sat: u64) -> Tx {
+    spend(&[coin(number)], fee_sat).build()
+}
+
+fn history(lines: &[Vec<u8>]) -> History {
+    let mut history = History::default();
+    lines.iter().for_each(|bytes| history.add(bytes));
+    history
+}
+
+impl Heard {
+    /// Whether each of the latest calls wants it.
+    fn last_words(&self, thing: Thing) -> BTreeSet<bool> {
+        let latest = self.calls.iter().filter(|(id, _)| !self.outdated.contains(id));
+        latest.filter(|(_, call)| call.0 == thing).map(|(_, call)| call.1).collect()
+    }
 }
 
 impl Side {
-    fn new() -> Self {
-        let rig = Rig { audit: None, ..rig() };
-        Self { rig, timeline: Timeline::default(), ceiling: Timestamp(0) }
+    fn new(number: u8, is_leader: bool) -> Self {
+        let rig = Rig { audit: None, ..if is_leader { Rig::leader() } else { rig() } };
+        Self { rig, id: [number; 4], notes: BTreeMap::new(), heard: Heard::default() }
     }
 
-    fn note(&mut self) {
-        let highest = self.rig.saved.highest_stamp();
-        self.timeline.note(self.ceiling, highest, self.rig.clock());
-        self.ceiling = highest;
-    }
-
-    fn history(&self) -> History {
-        let mut history = History::new(self.timeline.clone());
-        self.rig.backup().iter().for_each(|bytes| history.add(bytes));
-        history
-    }
-
-    /// As `ferro packages restore` does. Returns false if it refuses.
-    fn merge(&mut self, other: &Self) -> bool {
-        let (node, backup) = (&self.history(), &other.history());
-        let merge = Merge { node, backup };
-        let lead = merge
-            .outranked_at_node()
-            .map(|since| Lead::above(Merge::base_of_repeats(other.ceiling), since));
-        let raise = merge.raise_backup(self.ceiling.max(other.ceiling)).filter(|_| lead.is_none());
-        if !merge.disputes(lead, raise.as_ref()).is_empty() {
-            return false;
+    fn call(&mut self, id: u32, thing: Thing, is_wanted: bool) {
+        let (rig, fee_sat) = (&mut self.rig, 1_500 + 1_000 * u64::from(id));
+        let funding = coin(1).outpoint;
+        match (thing, is_wanted) {
+            (Thing::Justice, true) => rig.arm(package(&justice(2_000).build())),
+            (Thing::Justice, false) => rig.change(disarm()),
+            (Thing::Watch, true) => rig.change(watch()),
+            (Thing::Watch, false) => rig.change(unwatch()),
+            (Thing::Close, true) => rig.arm(Arming { funding: Some(funding), ..package(&close()) }),
+            (Thing::Close, false) => rig.change(WatchChange::disarm_channel(funding)),
+            (Thing::Payment, true) => _ = rig.answer(lone(&payment(2, 1_000))),
+            (Thing::Payment, false) if rig.state(&payment(2, 1_000)).is_none() => return,
+            (Thing::Payment, false) => _ = rig.answer(Request::Abandon(payment(2, 1_000).txid())),
+            (Thing::Ladder, true) => {
+                let children = [1_000, 900_000].map(|fee_sat| payment(3, fee_sat)).to_vec();
+                let (parents, deadline_height) = (Vec::new(), 500 + id);
+                let ladder =
+                    LadderSubmission { parents, children, deadline_height, rung_is_goal: false };
+                _ = rig.answer(Request::Ladder(ladder));
+            }
+            (Thing::Ladder, false) => _ = rig.answer(lone(&payment(3, fee_sat))),
+            (Thing::Bumped, _) => _ = rig.answer(lone(&payment(4, fee_sat))),
         }
-        let repeats = lead.map(|lead| self.rig.repeats_behind(lead)).unwrap_or_default();
-        let raised =
-            |bytes: Vec<u8>| raise.as_ref().and_then(|it| it.apply(&bytes)).unwrap_or(bytes);
-        self.rig.restore(&repeats);
-        self.rig.restore(&Vec::from_iter(other.rig.backup().into_iter().map(raised)));
-        true
+        rig.finish();
+        println!(
+            "store {}: call {id}, {thing:?} {is_wanted}, at {}",
+            self.id[0],
+            rig.saved.highest_stamp().0
+        );
+        let earlier = self.heard.calls.iter().filter(|(_, call)| call.0 == thing);
+        self.heard.outdated.extend(earlier.map(|(id, _)| *id));
+        self.heard.calls.insert(id, (thing, is_wanted));
+    }
+
+    fn backup(&self) -> Backup {
+        let notes = self.notes.iter().map(|(run, stamp)| (*run, *stamp));
+        let knowledge = Knowledge::new(&self.id, self.rig.saved.highest_stamp(), notes);
+        Backup { id: self.id, lines: self.rig.backup(), knowledge, heard: self.heard.clone() }
+    }
+
+    fn merge(&mut self, backup: &Backup) -> MergePlan {
+        let (own, theirs) = (self.backup(), history(&backup.lines));
+        self.rig.saved.follow_stamp(Merge::top(&own.knowledge, &theirs));
+        let ours = (history(&own.lines), &own.knowledge);
+        let plan = Merge::new(ours, (theirs, &backup.knowledge), false).plan();
+        println!("store {} takes store {}: {plan:?}", self.id[0], backup.id[0]);
+        let lines = backup.lines.iter().filter_map(|bytes| Some(plan.apply(bytes)?.into_owned()));
+        self.rig.restore(&Vec::from_iter(lines));
+        for (run, stamp) in backup.knowledge.notes(plan.overlap) {
+            let note = self.notes.entry(run).or_default();
+            *note = stamp.max(*note);
+        }
+        self.heard.calls.extend(&backup.heard.calls);
+        self.heard.outdated.extend(&backup.heard.outdated);
+        plan
+    }
+
+    fn wants(&mut self, thing: Thing) -> bool {
+        match thing {
+            Thing::Justice => self.rig.state(&justice(2_000).build()).is_some(),
+            Thing::Watch => self.rig.rows().0 == 1,
+            Thing::Close => self.rig.state(&close()).is_some(),
+            Thing::Payment => self.rig.state(&payment(2, 1_000)).is_some(),
+            Thing::Ladder | Thing::Bumped => unreachable!("the model leaves those to the fee rule"),
+        }
+    }
+
+    /// Every record that is wanted, with its deadline, and how many rows there are.
+    fn wanted(&mut self) -> (BTreeSet<(Txid, Option<u32>)>, (usize, usize)) {
+        let listed =
+            self.rig.list(Query::default(), 99).into_iter().filter(|it| it.state.is_some());
+        let named = listed.map(|it| {
+            let export = it.export().unwrap().unwrap();
+            (
+                *export.rungs.first().unwrap_or(&export.txids[0]),
+                it.ladder.map(|it| it.deadline_height),
+            )
+        });
+        (named.collect(), self.rig.rows())
+    }
+
+    /// What every latest call wants is there, unless it is disputed. If the check `is_exact`, nothing else is.
+    fn check(&mut self, disputed: &BTreeSet<Contested>, is_exact: bool, seed: u64) {
+        for thing in &THINGS[..4] {
+            let (words, is_wanted) = (self.heard.last_words(*thing), self.wants(*thing));
+            let txid = if *thing == Thing::Close { close() } else { payment(2, 1_000) }.txid();
+            let may_be_disputed = matches!(thing, Thing::Close | Thing::Payment);
+            if may_be_disputed && disputed.contains(&Contested { account: 0, txid }) {
+                assert!(words.len() == 2 || !is_exact, "seed {seed}: {thing:?} is disputed");
+            } else if may_be_disputed || is_exact || words.contains(&true) {
+                assert_eq!(is_wanted, words.contains(&true), "seed {seed}: {thing:?}");
+            }
+        }
     }
 }
 
-#[test]
-fn a_merge_leaves_the_last_call_in_true_time_or_is_refused() {
-    let (tx, mut merged) = (justice(2_000).build(), 0);
-    for seed in 0..300 {
-        let (mut rng, mut sides) = (SmallRng::seed_from_u64(seed), [Side::new(), Side::new()]);
-        let (mut now, mut is_armed, mut is_watched) = (sides[0].rig.now + 9 * HOUR, false, false);
-        for step in 0..rng.random_range(2..12) {
-            let side = &mut sides[rng.random_range(0..2)];
-            now = now.max(side.rig.now) + Duration::from_secs(rng.random_range(5..400));
-            side.rig.now = now;
-            let is_fast = rng.random_ratio(1, 6);
-            side.rig.skew = HOUR * u32::from(is_fast);
-            // Each payment is new, so it is in no dispute.
-            let pay = |rig: &mut Rig, at| _ = rig.answer(lone(&spend(&[coin(at)], 900).build()));
-            match rng.random_range(0..5) {
-                0 => {
-                    side.rig.arm(package(&tx));
-                    is_armed = true
-                }
-                1 => {
-                    side.rig.change(disarm());
-                    is_armed = false
-                }
-                2 => {
-                    side.rig.change(watch());
-                    is_watched = true
-                }
-                3 => {
-                    side.rig.change(unwatch());
-                    is_watched = false
-                }
-                _ => pay(&mut side.rig, 10 + step),
-            }
-            side.note();
-            if is_fast {
-                side.rig.skew = Duration::ZERO;
-                pay(&mut side.rig, 30 + step);
-                side.note();
-            }
-            now = side.rig.now;
+/// The stores, and the dice for their calls and for their clocks.
+struct World {
+    sides: [Side; 3],
+    calls: SmallRng,
+    clocks: Option<SmallRng>,
+    count: u32,
+}
+
+impl World {
+    /// With `clocks` of 0, all are right.
+    fn new(seed: u64, clocks: u64) -> Self {
+        println!("MERGE_SEED={seed} MERGE_SEEDS=1, with clocks {clocks}");
+        let mut calls = SmallRng::seed_from_u64(seed);
+        let mut sides = [2, 4, 6].map(|number| Side::new(number, calls.random_ratio(1, 3)));
+        sides.iter_mut().for_each(|side| side.rig.skew = HOUR);
+        let clocks = (clocks > 0).then(|| SmallRng::seed_from_u64(seed ^ clocks << 32));
+        Self { sides, calls, clocks, count: 0 }
+    }
+
+    /// Time passes, and that store's clock may be set anew.
+    fn side(&mut self, place: usize) -> &mut Side {
+        let now = self.sides.iter().map(|side| side.rig.now).max().unwrap();
+        let side = &mut self.sides[place];
+        side.rig.now = now + Duration::from_secs(5);
+        if let Some(clocks) = self.clocks.as_mut()
+            && clocks.random_ratio(1, 3)
+        {
+            let seconds = [0, 3_590, 3_600, 3_630, 7_200][clocks.random_range(0..5)];
+            side.rig.skew = Duration::from_secs(seconds);
         }
-        let [mut node, other] = sides;
-        node.rig.now = now + HOUR * rng.random_range(0..3);
-        if node.merge(&other) {
-            merged += 1;
-            assert_eq!(node.rig.rows(), (is_watched.into(), is_armed.into()), "seed {seed}");
+        side
+    }
+
+    fn take_calls(&mut self, among: &[usize], most: u32) {
+        for _ in 0..self.calls.random_range(0..=most) {
+            let place = among[self.calls.random_range(0..among.len())];
+            let call = (THINGS[self.calls.random_range(0..6)], self.calls.random_ratio(3, 5));
+            self.count += 1;
+            let id = self.count;
+            self.side(place).call(id, call.0, call.1);
         }
     }
-    assert!(merged > 150, "{merged}");
+}
+
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    let first = std::env::var("MERGE_SEED").map_or(0, |it| it.parse().unwrap());
+    first..first + std::env::var("MERGE_SEEDS").map_or(count, |it| it.parse().unwrap())
+}
+
+/// The second store stands in from a backup of the first, or begins empty. Its backup is merged twice.
+#[test]
+fn no_clock_changes_the_disputes_of_a_merge_or_what_stays_wanted() {
+    let mut disputes = 0;
+    for seed in seeds(250) {
+        let outcomes = [0, 1, 2, 3].map(|clocks| {
+            let mut world = World::new(seed, clocks);
+            world.take_calls(&[0], 8);
+            let (first, stands_in) = (world.side(0).backup(), world.calls.random_ratio(2, 3));
+            stands_in.then(|| world.side(1).merge(&first));
+            world.take_calls(&[0, 1], 14);
+            let [node, other] = if world.calls.random_ratio(2, 3) { [0, 1] } else { [1, 0] };
+            let backup = world.side(other).backup();
+            let plan = world.side(node).merge(&backup);
+            world.side(node).check(&plan.disputes, true, seed);
+            let merged = world.side(node).wanted();
+
+            world.take_calls(&[node], 4);
+            let before = world.side(node).wanted();
+            assert!(world.side(node).merge(&backup).disputes.is_empty(), "seed {seed}");
+            assert_eq!(world.side(node).wanted(), before, "seed {seed}: the second merge");
+            (plan.disputes, plan.kept, merged)
+        });
+        disputes += outcomes[0].0.len();
+        outcomes.iter().for_each(|outcome| assert_eq!(*outcome, outcomes[0], "seed {seed}"));
+    }
+    assert!(disputes > 20, "{disputes}");
+}
+
+#[test]
+fn no_merges_of_three_stores_lose_a_wish_in_silence() {
+    for seed in seeds(400) {
+        let mut world = World::new(seed, 1);
+        let (mut backups, mut disputed) = (Vec::new(), BTreeSet::new());
+        for _ in 0..7 {
+            world.take_calls(&[0, 1, 2], 4);
+            let [node, other] = [(); 2].map(|()| world.calls.random_range(0..3));
+            backups.push(world.side(other).backup());
+            let backup = &backups[backups.len().saturating_sub(world.calls.random_range(1..3))];
+            if backup.id != world.sides[node].id {
+                disputed.extend(world.side(node).merge(backup).disputes);
+                world.side(node).check(&disputed, false, seed);
+            }
+        }
+    }
 }

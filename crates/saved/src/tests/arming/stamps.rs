@@ -1,7 +1,6 @@
 //! Calls keep their order whatever the clock has done, and a firing is no new call.
 
 use super::*;
-use crate::Lead;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -104,66 +103,5 @@ fn a_stand_in_s_calls_follow_those_since_its_backup_although_a_clock_was_once_fa
         stand_in.arm(package(&tx));
         home.restore(&stand_in.backup());
         assert_eq!(home.state(&tx), Some(Armed), "{is_row}");
-    }
-}
-
-impl Rig {
-    pub(super) fn clock(&self) -> Timestamp {
-        Timestamp((self.now + self.skew).as_micros())
-    }
-
-    pub(super) fn repeats_behind(&self, lead: Lead) -> Vec<Vec<u8>> {
-        let mut snapshot = self.saved.snapshot_behind(lead);
-        snapshot.keep_repeats(lead).unwrap();
-        Self::bytes_of(&snapshot)
-    }
-}
-
-#[test]
-fn a_new_machine_s_calls_follow_a_backup_although_a_clock_was_once_fast() {
-    let [armed, disarmed] = [2_000, 3_000].map(|fee_sat| justice(fee_sat).build());
-    let payment = |number, fee_sat| spend(&[coin(number)], fee_sat).build();
-    let [abandoned, again, bumped] = [1, 2, 3].map(|number| payment(number, 1_000));
-    // The restore comes while the stamps are ahead or later, and is cut short after so many repeats.
-    for (wait, cut) in
-        [Duration::ZERO, 2 * HOUR].into_iter().flat_map(|it| (0..9).map(move |at| (it, at)))
-    {
-        for (mut home, mut new) in lone_and_leader().into_iter().zip(lone_and_leader()) {
-            home.skew = HOUR;
-            home.answer(lone(&payment(9, 900)));
-            home.skew = Duration::ZERO;
-            _ = [&abandoned, &again, &bumped].map(|tx| home.answer(lone(tx)));
-            home.answer(Request::Abandon(again.txid()));
-            home.change(unwatch());
-            home.change(disarm());
-            let (backup, taken) = (home.backup(), home.clock());
-
-            new.now = home.now + Duration::from_secs(5);
-            new.arm(package(&disarmed));
-            new.change(disarm());
-            new.arm(package(&armed));
-            new.change(watch());
-            _ = [&abandoned, &again, &payment(3, 5_000)].map(|tx| new.answer(lone(tx)));
-            new.answer(Request::Abandon(abandoned.txid()));
-            new.skew = wait;
-            let lead = Lead::of(home.saved.highest_stamp(), taken, new.clock()).unwrap();
-            let repeats = new.repeats_behind(lead);
-            new.restore(&repeats[..cut.min(repeats.len())]);
-            new.restore(&new.repeats_behind(lead));
-            // The copies have taken the calls' places, which are no facts any more.
-            new.audit = Some(Audit::default());
-            new.restore(&backup[..1]);
-            assert!(new.repeats_behind(lead).is_empty());
-            new.restore(&backup);
-
-            home.now = new.now;
-            home.restore(&new.backup());
-            for mut rig in [new, home] {
-                let states =
-                    [&armed, &disarmed, &abandoned, &again, &bumped].map(|tx| rig.state(tx));
-                assert_eq!(states, [Some(Armed), None, None, Some(Pooled), None], "{wait:?} {cut}");
-                assert_eq!(rig.rows(), (1, 1));
-            }
-        }
     }
 }

@@ -1,0 +1,68 @@
+//! Plans the merge of another store's backup, and says what came of it.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use anyhow::ensure;
+use ferro_daemon::rpc::{Contested, History, Merge, MergePlan, Origin};
+use ferro_rpc::client::Client;
+use serde::Deserialize;
+use serde_json::json;
+
+use super::lines::Line;
+use super::list;
+use super::transfer::tell;
+
+#[derive(Deserialize)]
+struct Page {
+    packages: Vec<Line>,
+    next: Option<String>,
+    #[serde(default)]
+    unreadable: Vec<String>,
+}
+
+/// Reads the calls of both. Those that the node takes meanwhile follow all of the backup's.
+pub async fn plan(
+    client: &Client,
+    (store, backup): (&Origin, &Origin),
+    lines: impl Iterator<Item = io::Result<Vec<u8>>>,
+) -> anyhow::Result<MergePlan> {
+    let (known, mut theirs) = (store.knowledge(), History::default());
+    for line in lines {
+        Line::read(&line?).bytes().iter().for_each(|bytes| theirs.add(bytes));
+    }
+    tell(client, json!({"follow": Merge::top(&known, &theirs).0})).await?;
+    let ours = history(client).await?;
+    let has_taken_over = !store.members.is_empty() && store.members == backup.members;
+    Ok(Merge::new((ours, &known), (theirs, &backup.knowledge()), has_taken_over).plan())
+}
+
+/// What the operator must know of a merge that has been imported. It fails if there are disputes that are not `settled`.
+pub fn report(plan: &MergePlan, mut summary: String, settled: bool) -> anyhow::Result<String> {
+    let lines =
+        |all: &BTreeSet<Contested>| all.iter().map(|it| format!("\n  {it}")).collect::<String>();
+    if !plan.kept.is_empty() {
+        summary += ".\nThese stay armed, although one store had ended them without knowing of the other's call:";
+        summary += &lines(&plan.kept);
+    }
+    if !plan.disputes.is_empty() {
+        summary += "\nThe two stores disagree on these, and neither had seen the other's call, so the node's stands:";
+        summary += &lines(&plan.disputes);
+        ensure!(
+            settled,
+            "{summary}\nHave their wallets tell the node again what they want. With --settled, this is no failure"
+        );
+    }
+    Ok(summary)
+}
+
+async fn history(client: &Client) -> anyhow::Result<History> {
+    let (mut options, mut history) = (json!({"snapshot": true, "store": true}), History::default());
+    loop {
+        let page: Page = list(client, options).await?;
+        ensure!(page.unreadable.is_empty(), "{}", page.unreadable.join(", "));
+        page.packages.iter().filter_map(Line::bytes).for_each(|bytes| history.add(&bytes));
+        let Some(after) = page.next else { return Ok(history) };
+        options = json!({"snapshot": true, "after": after});
+    }
+}
