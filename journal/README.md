@@ -59,7 +59,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [When a firing is told](firings.md) | The network gets a firing at once, and a client once it is durable. A disarming leaves what was told sooner. |
 | [Whose refused parent it is](pairing.md) | Each owner has its own memory of refused parents, and the fullest makes room. A remembered witness leaves no child worse off. |
 | [Remainders](remainders.md) | A bump ends only what it beats, and the rest of the package is saved again as records of its own. Strangers' records stand apart. |
-| [A ledger of facts](ledger.md) | One pure function will derive every ending. So far it is the tests' oracle, and needed two more rules. |
+| [A ledger of facts](ledger.md) | One pure function was to derive every ending. It stops as the tests' oracle, since few bugs are of the kind that it prevents. |
 | [Removals of armed records](removals.md) | Only the removal is stored, and each member works out which rows and firings it ends. |
 | [A record can be `unknown`](unknown-state.md) | A node that lacks an ancestor says so, and keeps nothing that only helped it guess. |
 | [Lineage](lineage.md) | Sharing ancestors between records saved two fifths of the disk, and gave eight ways to a wrong answer. Each keeps its own copy. |
@@ -219,6 +219,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Three checks of what one node saves](armings-twins-and-methods.md) | Armings in the model of one node, twins that must agree, and a test of every changing method. |
 | [Carrying what has confirmed](carrying-what-has-confirmed.md) | How a confirmed package reaches builders on another branch without a courier. |
 | [The dearest calls of strangers and readers](dearest-calls.md) | The memory and time that each method can take, for one caller and for a crowd. |
+| [No clock decides a merge](merges.md) | A restore notes which calls it has seen. Of two that no store had both seen, a justice stays, and the rest is a dispute. |
 | [One stamp, and its ceiling](one-stamp.md) | Every call is stamped above all that its node has met, and the highest stamp outlasts the store. |
 | [A property of ladders that meet](ladder-crowds.md) | A property of several ladders that meet, and what it allows. |
 | [Searches](searches.md) | The last resort of a node whose outbound links lead to no builder. |

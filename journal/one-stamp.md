@@ -29,6 +29,8 @@ An import with a stamp above 2⁶² is refused. Every later call would have to f
 
 ## A backup that is ahead
 
+This section and the next describe d8508d99. [Merges now go by no clock](merges.md).
+
 A new machine that has seen neither the ceiling nor the backup has only its clock, so [the backup ended its later calls](bugs/one-fast-stamp-outranks-another-stores-later-calls.md). These were weighed by reading, and only the last was built.
 
 | Option | Verdict |
@@ -51,9 +53,9 @@ Those repeats knew only when the backup was taken, so [a node whose own stamps w
 | Refuse every merge once a clock has been wrong | It loses nothing, but the operator is left to guess where the node could know. |
 | Raise all of the backup's calls | It undoes the node's truly later ones, and so can bring back a revoked state. |
 | A time beside each stamp | Eight bytes in every row and log entry, for a rare fault. |
-| A [timeline](../crates/saved/src/timeline.rs) behind the ceiling | Chosen. While stamps are ahead, each rise of the ceiling notes its span of stamps and of time. At most 64 are kept, and neighbours are joined. With a right clock it is empty and costs nothing. |
+| A timeline behind the ceiling | Chosen. While stamps are ahead, each rise of the ceiling notes its span of stamps and of time. At most 64 are kept, and neighbours are joined. With a right clock it is empty and costs nothing. |
 
-If either store has a timeline, a restore reads both stores' calls and [pairs those that disagree](../crates/saved/src/merge.rs) about a transaction, a coin, a channel or a watch. It raises one side's later calls, and checks every pair against the stamps that would result. If one is wrong, or its times overlap, it imports nothing and lists the subjects. Wallets then say again what they want, and `--settled` lets the stamps decide.
+If either store has a timeline, a restore reads both stores' calls and pairs those that disagree about a transaction, a coin, a channel or a watch. It raises one side's later calls, and checks every pair against the stamps that would result. If one is wrong, or its times overlap, it imports nothing and lists the subjects. Wallets then say again what they want, and `--settled` lets the stamps decide.
 
 A call that was made while the clock was fast has no known time, since a clock that has gone back may as well be slow now. So a dispute about it is always refused.
 

@@ -4,8 +4,8 @@
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a reading of the cure for [the other direction](one-fast-stamp-outranks-another-stores-later-calls.md)
-- **Cases:** `new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast`, `stand_ins_calls_stay_the_later_whenever_and_wherever_the_two_are_merged`, `merge_that_a_fast_clock_leaves_open_is_refused_until_it_is_settled`
-- **Tests:** `each_call_was_made_within_its_span_however_many_there_are`, `new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast`, `merge_that_a_fast_clock_leaves_open_is_refused_until_it_is_settled`
+- **Cases:** `new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast`, `merge_comes_out_the_same_whenever_and_wherever_it_is_made`, `merge_keeps_a_justice_whose_channel_was_disarmed_under_a_fast_clock`
+- **Tests:** `each_call_was_made_within_its_span_however_many_there_are`, `new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast`, `merge_keeps_a_justice_whose_channel_was_disarmed_under_a_fast_clock`
 
 ## How it showed
 

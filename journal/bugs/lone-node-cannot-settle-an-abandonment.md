@@ -1,15 +1,11 @@
 # lone-node-cannot-settle-an-abandonment
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on merges
 - **Cases:** `abandonment_can_settle_a_merge_at_a_lone_node`
-- **Tests:** none
-
-## Known issue
-
-At a lone node, `--merge --settled` can revive what its wallet has abandoned twice.
+- **Tests:** `no_clock_changes_the_disputes_of_a_merge_or_what_stays_wanted`, `abandonment_can_settle_a_merge_at_a_lone_node`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A ladder is saved at a node with a fast clock. The wallet moves to another lone 
 
 ## Cause
 
-saved/src/calls/draft.rs writes no abandonment for a txid that has no live record, so no call can outrank the backup's. Let an abandonment of an ended or unknown txid take a new stamp, as it does for a gateway, at least while a dispute is open. Or have `--settled` mean that the node's calls win on the listed subjects. The cause is read, and the control isolates it. f7429a71 has no `--settled`.
+A lone node writes no abandonment for a txid without a live record, so no call could outrank the backup's.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+In [a dispute](../merges.md) the node's word stands, so the ladder arrives abandoned and nothing need be repeated. An abandoned *justice* does come back, and is listed: its wallet may be offline, and it can cost only its fee. The wallet can then end it, since it is live.
+
+## Cost
+
+Some merges under right clocks now list a dispute, or keep a justice that had been disarmed. Each merge into a node with records reads both stores' calls first.

@@ -5,7 +5,7 @@
 - **Kind:** lost data
 - **Found by:** an independent attempt to break [the one stamp](../one-stamp.md)
 - **Cases:** `arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast`, `arming_at_a_new_group_outlasts_the_restore_of_a_backup_from_the_future`
-- **Tests:** `a_stand_in_s_calls_follow_those_since_its_backup_although_a_clock_was_once_fast`, `a_new_machine_s_calls_follow_a_backup_although_a_clock_was_once_fast`, `arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast`
+- **Tests:** `a_stand_in_s_calls_follow_those_since_its_backup_although_a_clock_was_once_fast`, `no_clock_changes_the_disputes_of_a_merge_or_what_stays_wanted`, `arming_on_a_new_machine_outlasts_the_restore_although_a_clock_was_once_fast`
 
 ## How it showed
 

@@ -1,15 +1,11 @@
 # restart-forgets-that-calls-settle-a-merge
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of d8508d99, on merges
 - **Cases:** `settling_calls_outlast_a_restart_before_the_merge`, `settling_calls_outlast_an_election_before_the_merge`
-- **Tests:** none
-
-## Known issue
-
-After a restart or an election, `--merge --settled` can undo the calls that were made to settle it.
+- **Tests:** `no_clock_changes_the_disputes_of_a_merge_or_what_stays_wanted`, `settling_calls_outlast_a_restart_before_the_merge`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A merge is refused for a wrong clock, and says to have wallets repeat their call
 
 ## Cause
 
-The refused run raises the stamps only in the memory of the one node that answered (ferro/src/packages/order.rs, saved/src/lib.rs). The settling calls then get the clock's stamps, under the backup's, and order.rs imports by stamps with no further check. Write that floor to the ceiling and the group's log before refusing. With `--settled`, still repeat the node's calls that are known to be later. The justice is also lost if wallets settle first and the first run has `--settled`, which was seen once. The cause is read, and the control isolates it. f7429a71 has no `--settled`.
+The refused merge raised the stamps only in the memory of one node, and `--settled` then went by stamps.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[A merge](../merges.md) imports everything at its first run, and notes that on the disk or in the log. A store that has seen a backup's call prevails over it in any later merge, whatever the stamps. The cases now have a true dispute too, since their justice no longer is one.
+
+## Cost
+
+Some merges under right clocks now list a dispute, or keep a justice that had been disarmed. Each merge into a node with records reads both stores' calls first.

@@ -1,15 +1,11 @@
 # slow-clock-reverses-a-stand-ins-merge
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of d8508d99, on merges
 - **Cases:** `stand_ins_arming_outlasts_a_merge_into_a_node_that_returns_with_a_slow_clock`
-- **Tests:** none
-
-## Known issue
-
-A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged.
+- **Tests:** `no_clock_changes_the_disputes_of_a_merge_or_what_stays_wanted`, `stand_ins_arming_outlasts_a_merge_into_a_node_that_returns_with_a_slow_clock`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A node with a right clock is backed up, disarms a channel, and goes down. A stan
 
 ## Cause
 
-daemon/src/rpc/origin.rs dates every call of a backup "from the future" at 1 µs, although this backup names the node's runs. So ferro/src/packages/order.rs finds the node's older calls later, and repeats them above the backup. A backup from the future proves only that one clock is wrong: date its calls as unknown, which gives a dispute, and never lift a call that the backup's store has seen. The cause is read, and fits each setting of the clock that was tried. **f7429a71 passes.**
+The merge dated every call of a backup "from the future" at 1 µs, although that proves only that one clock is wrong. It then found the node's older calls later, and repeated them above the backup.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[A merge asks no clock](../merges.md). Of an arming and a disarming that no store had both seen, the arming counts.
+
+## Cost
+
+Some merges under right clocks now list a dispute, or keep a justice that had been disarmed. Each merge into a node with records reads both stores' calls first.

@@ -1,15 +1,11 @@
 # steady-fast-clock-outranks-a-stand-in
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's test of d8508d99, on merges
 - **Cases:** `stand_ins_arming_outlasts_a_merge_into_a_node_whose_clock_is_always_fast`
-- **Tests:** none
-
-## Known issue
-
-A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged.
+- **Tests:** `no_clock_changes_the_disputes_of_a_merge_or_what_stays_wanted`, `stand_ins_arming_outlasts_a_merge_into_a_node_whose_clock_is_always_fast`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ The same steps for a stand-in, but the node's clock is two hours fast all along.
 
 ## Cause
 
-The node's timeline is empty, so saved/src/merge.rs takes its stamps for true times. The backup shows that they are not: it has the node's own records in a span that was ahead of the stand-in's clock. Where the backup's timeline says that of a stamp which the node dates as exact, treat the node's later times as unknown, and refuse. The command could also compare the node's clock with its own. The cause is read. f7429a71 loses it too.
+A clock that is always fast is never seen to be wrong, so the merge took its stamps for true times.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[A merge asks no clock](../merges.md).
+
+## Cost
+
+Some merges under right clocks now list a dispute, or keep a justice that had been disarmed. Each merge into a node with records reads both stores' calls first.

@@ -1,15 +1,11 @@
 # two-backups-of-one-store-are-disputed
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on merges
 - **Cases:** `two_backups_of_one_store_merge_without_a_dispute`
-- **Tests:** none
-
-## Known issue
-
-After a clock was fast, two backups of one store can be refused as disputed.
+- **Tests:** `two_backups_of_one_store_merge_without_a_dispute`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A node's clock was once fast. Two of its backups go to an empty node, the older 
 
 ## Cause
 
-daemon/src/rpc/origin.rs compares only ids, and saved/src/merge.rs pairs a replaced row with its successor. Skip the comparison if the node has only had backups that this one includes, and leave out pairs in one slot. The cause is read.
+The merge compared only the stores' ids, and so took the first backup's calls for the node's own.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[A restore notes](../merges.md) up to which stamp the two stores have the same calls. States of a slot are never paired.
+
+## Cost
+
+None.

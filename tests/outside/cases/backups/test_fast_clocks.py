@@ -84,7 +84,8 @@ def new_stores_arming_outlasts_its_merge_into_a_node_whose_clock_was_once_fast()
 
 
 def states_after_a_late_merge(once_ahead_s: int, later_s: int, into_the_fast_one: bool) -> list[str | int | None]:
-    """A stand-in arms one channel and disarms another. The merge is made twice, `later_s` after that."""
+    """A stand-in arms one channel and disarms another. The merge, `later_s` after that, cannot know that the disarming was the later,
+    and says so. The wallet repeats that, and the merge is made again."""
     with Net(relays=2) as (builder, relay, stand_in):
         pair(builder, relay)
         (_, justice), (_, revoked), file = channel(1), channel(2), builder.dir / "backup"
@@ -97,23 +98,25 @@ def states_after_a_late_merge(once_ahead_s: int, later_s: int, into_the_fast_one
         relay.again()
         source, target = [restart([node], later_s) for node in ([stand_in, relay] if into_the_fast_one else [relay, stand_in])]
         done(packages(source, "backup", file))
+        said = done(packages(target, "restore", file, "--merge"))
+        is_listed = state(target, revoked) == "armed" and revoked.txid in said
+        target.abandonarmed(point(2))
         done(packages(target, "restore", file, "--merge"))
-        packages(target, "restore", file, "--merge")  # It may be refused, and must change nothing.
-        return [state(target, justice), state(target, revoked)]
+        return [state(target, justice), is_listed, state(target, revoked)]
 
 
 @case
-def stand_ins_calls_stay_the_later_whenever_and_wherever_the_two_are_merged() -> None:
-    wanted = states_after_a_late_merge(0, 0, True)
-    need(wanted[0] == "armed" != wanted[1], f"control: {wanted}")
+def merge_comes_out_the_same_whenever_and_wherever_it_is_made() -> None:
+    wanted = ["armed", True, -5]
+    need((got := states_after_a_late_merge(0, 0, True)) == wanted, f"control: {got}")
     for later_s in [0, 7_200]:
         for into_the_fast_one in [True, False]:
             got = states_after_a_late_merge(3_600, later_s, into_the_fast_one)
-            promise(got == wanted, f"{later_s} s later, {into_the_fast_one=}: the justice and the revoked one are {got}")
+            promise(got == wanted, f"{later_s} s later, {into_the_fast_one=}: the justice, whether the revoked one was listed, and its state are {got}")
 
 
 @case
-def merge_that_a_fast_clock_leaves_open_is_refused_until_it_is_settled() -> None:
+def merge_keeps_a_justice_whose_channel_was_disarmed_under_a_fast_clock() -> None:
     with Net(relays=2) as (builder, relay, stand_in):
         pair(builder, relay)
         (_, justice), file = channel(1), builder.dir / "backup"
@@ -123,16 +126,12 @@ def merge_that_a_fast_clock_leaves_open_is_refused_until_it_is_settled() -> None
         stand_in.accept(payment := Tx([coin(9)], 2_000))
         done(packages(stand_in, "backup", file))
         stand_in.stop()
-        refusal = packages(restart([relay.again()], 0), "restore", file, "--merge")
-        promise(refusal.returncode != 0 and f"channel {point(1)['txid']}" in refusal.stderr, f"{refusal}")
-        promise(relay.listpackages()["total"] == 0, "the refused merge has restored something")
-        arm(relay, justice, 1)
-        done(packages(relay, "restore", file, "--merge", "--settled"))
+        done(packages(restart([relay.again()], 0), "restore", file, "--merge"))
         promise((got := [state(relay, justice), state(relay, payment)]) == ["armed", "pooled"], f"{got}")
 
 
 def justice_after_two_merges(once_ahead_s: int, is_merged_back: bool) -> str | int | None:
-    """The first merge rightly ends the justice. Its wallet then arms it again, and that is the last call. `None` if a merge is refused."""
+    """The justice is disarmed at another store. After the first merge its wallet arms it again, and that is the last call."""
     with Net(relays=2) as (builder, relay, other):
         pair(builder, relay)
         other.start(addnode=[builder]).reaches(1)
@@ -148,11 +147,12 @@ def justice_after_two_merges(once_ahead_s: int, is_merged_back: bool) -> str | i
         arm(relay, justice, 1)
         source, target = (other, relay) if is_merged_back else (relay, other)
         done(packages(source, "backup", second))
-        return None if "--settled" in packages(target, "restore", second, "--merge").stderr else state(target, justice)
+        done(packages(target, "restore", second, "--merge"))
+        return state(target, justice)
 
 
 @case
 def later_arming_outlasts_a_second_merge_although_a_clock_was_once_fast() -> None:
     for is_merged_back in [True, False]:
         need((got := justice_after_two_merges(0, is_merged_back)) == "armed", f"control: {got}")
-        promise((got := justice_after_two_merges(3_600, is_merged_back)) in ("armed", None), f"{is_merged_back=}: the acknowledged justice is {got}")
+        promise((got := justice_after_two_merges(3_600, is_merged_back)) == "armed", f"{is_merged_back=}: the acknowledged justice is {got}")

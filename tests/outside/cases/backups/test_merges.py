@@ -16,7 +16,8 @@ from verdicts import reporting_case
 
 
 def justice_after_a_settled_merge(size: int, is_restarted: bool) -> str | None:
-    """A wallet has disarmed a channel and sent a payment at a node with a fast clock. It then armed a justice and bumped the payment elsewhere."""
+    """A wallet has disarmed a channel and sent a payment at a node with a fast clock. It then armed a justice and bumped the payment elsewhere.
+    A second payment, which it has abandoned only there, is the dispute."""
     with Net(relays=1 + size) as (builder, fast, *nodes):
         pair(builder, fast)
         if size == 1:
@@ -27,6 +28,7 @@ def justice_after_a_settled_merge(size: int, is_restarted: bool) -> str | None:
         (_, justice), payment, bump, backup = channel(1), Tx([coin(2)], 2_000), Tx([coin(2)], 4_000), builder.dir / "backup"
         restart([fast], 3_600).abandonarmed(genesis_point(1)), fast.accept(payment)
         arm_justice(target, justice, 1), target.accept(bump)
+        fast.accept(disputed := Tx([coin(3)], 2_000)), target.accept(disputed), target.abandonpackage(disputed.txid)
         succeed(restart([fast], 0), "packages", "backup", backup)
         fast.stop()
         time.sleep(1.5)
@@ -40,13 +42,13 @@ def justice_after_a_settled_merge(size: int, is_restarted: bool) -> str | None:
         tried(lambda: target.abandonpackage(payment.txid)), target.accept(Tx([coin(2)], 8_000)), arm_justice(target, justice, 1)
         need(state_or_code(target, justice) == "armed", "the justice was not armed again")
         code, said = command(target, "packages", "restore", backup, "--merge", "--settled")
-        got = state_or_code(target, justice), state_or_code(target, payment)
-        return None if got[0] == "armed" else f"the merge exits {code}; the justice that was armed last is {got[0]}, and the first payment {got[1]}"
+        got = state_or_code(target, justice), state_or_code(target, payment), state_or_code(target, disputed)
+        return None if (code, *got) == (0, "armed", -5, -5) else f"the merge exits {code}; the justice and the two ended payments are {got}"
 
 
 @reporting_case
 def settling_calls_outlast_a_restart_before_the_merge(is_restarted: bool) -> str | None:
-    """replication.md: "Have wallets repeat those, and add `--settled`"."""
+    """replication.md: "have their wallets repeat what they want"."""
     return justice_after_a_settled_merge(1, is_restarted)
 
 
@@ -57,7 +59,7 @@ def settling_calls_outlast_an_election_before_the_merge(is_restarted: bool) -> s
 
 @reporting_case
 def two_backups_of_one_store_merge_without_a_dispute(was_fast: bool) -> str | None:
-    """replication.md: a merge is refused only if a wrong clock leaves "the order of two stores' calls open"."""
+    """replication.md: a dispute needs two stores, of which "neither had seen the other's call"."""
     with Net(relays=2) as (builder, old, new):
         pair(builder, old)
         first, second = builder.dir / "first", builder.dir / "second"
@@ -89,14 +91,14 @@ def justice_after_a_stand_in(fast_s: int, fast_at_merge_s: int) -> str | None:
         arm_justice(stand_in, justice, 1)
         succeed(restart([stand_in], 5_600), "packages", "backup", other)
         code, said = command(restart([relay], 5_660 + fast_at_merge_s), "packages", "restore", other, "--merge")
-        if "--settled" in said or state_or_code(relay, justice) == "armed":
+        if not code and state_or_code(relay, justice) == "armed":
             return None
         return f"the merge exits {code} with `{said.partition('.')[0]}`, and the stand-in's acknowledged justice is {state_or_code(relay, justice)}"
 
 
 @reporting_case
 def stand_ins_arming_outlasts_a_merge_into_a_node_that_returns_with_a_slow_clock(is_slow: bool) -> str | None:
-    """spec.md: "Only calls to stores that had not seen each other are ordered by those stores' clocks"."""
+    """spec.md: "No clock decides a merge"."""
     return justice_after_a_stand_in(0, -900 * is_slow)
 
 
@@ -107,7 +109,7 @@ def stand_ins_arming_outlasts_a_merge_into_a_node_whose_clock_is_always_fast(is_
 
 @reporting_case
 def abandonment_can_settle_a_merge_at_a_lone_node(is_lone: bool) -> str | None:
-    """The refusal says: "first end what is revoked or abandoned … Then add --settled". The control does that through a group's gateway."""
+    """The wallet repeats its abandonment, as the dispute asks. The control does that through a group's gateway."""
     with Net(relays=2 if is_lone else 4) as (builder, fast, *nodes):
         pair(builder, fast)
         if is_lone:

@@ -51,7 +51,7 @@ def group_and_its_stand_in_keep_the_order_of_their_calls():
             gateway.accept(resent)
             gateway.accept(ended)
             done(packages(gateway, "backup", there := builder.dir / "there"))
-            if not ahead_s:  # Then only the clocks tell which calls came before the stand-in's.
+            if not ahead_s:
                 gateway = restart(members, 0)
             again(lambda: gateway.abandonarmed(point(1)))  # noqa: B023
             gateway.submitladder([], [it.hex for it in ladder], 500)
@@ -66,8 +66,11 @@ def group_and_its_stand_in_keep_the_order_of_their_calls():
             spare.stop()
             [it.again() for it in members]
             wait(lambda: all(map(is_healthy, [*members, gateway])), "the return")  # noqa: B023
-            if ahead_s:  # Then the group's calls follow the stand-in's only once it has seen those.
-                done(packages(gateway, "restore", back, "--merge"))
+            # Neither store has seen both the ladder and its bump, so the wallet must say that again.
+            merge = packages(gateway, "restore", back, "--merge")
+            disputes = merge.stderr.partition("disagree")[2]
+            promise(merge.returncode and disputes.count("transaction") == 1 and bump.txid in disputes, f"{ahead_s} s ahead: {merge.stderr}")
+            gateway.accept(bump)
             gateway.abandonpackage(resent.txid)
             gateway.abandonarmed(point(2))
             done(packages(gateway, "restore", back, "--merge"))

@@ -1,0 +1,40 @@
+# No clock decides a merge
+
+**A restore notes which of the other store's calls it has seen. Two calls are in order only if one store had seen both. Otherwise [a table](../crates/saved/src/merge/mod.rs) decides, and the backup's calls get the stamps that make the imports come out so.**
+
+## The problem
+
+d8508d99 [guessed when each call was made](one-stamp.md#when-a-call-was-made), and repeated one side's calls above the other's. About ten fixed bugs concerned clocks in merges, and five more were open. [A slow clock](bugs/slow-clock-reverses-a-stand-ins-merge.md) and [a steadily fast one](bugs/steady-fast-clock-outranks-a-stand-in.md) each dropped a justice, and the way to settle a refusal failed [after a restart](bugs/restart-forgets-that-calls-settle-a-merge.md) and [at a lone node](bugs/lone-node-cannot-settle-an-abandonment.md). No store can tell that its clock is always wrong, so no better guess would do.
+
+## The options
+
+The figures are from an exhaustive model of one justice, with 294 histories. The rest was weighed by reading.
+
+| Option | Verdict |
+|---|---|
+| Whatever is wanted against ended is a dispute. Import nothing, and let `--settled` skip those lines. | It lost an offline wallet's justice in 63 histories under right clocks, and one dispute blocked every account. A second merge counted skipped lines as seen, so clocks decided again in 126. |
+| Wanted wins for armings other than closes, the rest is imported, and each winner gets a fresh stamp | No loss in the model. But to restamp the node's call is to import it, which would [hold its close](held-closes.md). And a disarming cannot be skipped, since it also ends other records of its channel. |
+| The same, moving only the backup's calls | Chosen. A winner goes above the node's stamps, with the backup's later calls. A loser goes just below what beats it, and so still ends what it had seen. |
+| Always lift every unseen call | The simplest, but a merge that is cut short and repeated would lift them twice, and equal stamps no longer show a shared call. |
+| Note the merge only once its disputes are settled | A justice that its wallet disarmed between the two runs came back. So the first run notes it, and `--settled` changes only the exit status. |
+
+## What a store has seen
+
+For each other store it notes two stamps: it has *had* that store's calls up to one, and that store knew its own up to the other. The second tells a stand-in's copies from its own calls, after the group has deleted the originals. Both are kept among the [runs](runs-of-a-store.md), under tagged names. So they only rise, a loss voids them, backups carry them, and a group logs them, with no new format.
+
+A third store's calls keep their stamps, which may be low. So a store counts as having seen another only up to where it has also seen all that one's sources. A new group with the keys of the backup's group is known to be the later.
+
+## The check, and wrong guesses
+
+[One test](../crates/saved/src/tests/arming/merges.rs) plays each history under four sets of clocks, up to an hour wrong either way, and compares the disputes and all that is wanted. A causal model says what must be armed, and a second merge must change nothing. Another test merges three stores at random, and allows no wish to be lost without a dispute. RESULTS
+
+- A copy with a lower stamp seemed harmless. It made the node's ladder a repeat, which brought back a bump that the ladder had ended. Such a copy is now left out.
+- A bump that had lost to a repeated ladder was put below the repeat. It then survived or not by the clock, since a repeat ends only what came before its first call.
+- The room of ten minutes after an import that is ahead of the clock was to go. It stays, because two stores that count on from one stamp would give two calls the same.
+
+## What is left
+
+- An import does not remember its source. If a stand-in had calls of its own before its restore, or is merged again without a new restore, its copies can pass for its own. That can keep a disarmed justice or list a needless dispute, and then a clock may decide which. It loses nothing.
+- A firing is no call. If one store fires a record while the other disarms it, their stamps say which came first.
+- A store's own backup, and `importpackage` by itself, go by stamps.
+- Labels are not compared.
