@@ -28,9 +28,9 @@ A third store's calls keep their stamps, which may be low. So a store counts as 
 
 [One test](../crates/saved/src/tests/arming/merges.rs) plays each history under four sets of clocks, up to an hour wrong either way, and compares the disputes and all that is wanted. A causal model says what must be armed, and a second merge must change nothing. Another test merges three stores at random, and allows no wish to be lost without a dispute. RESULTS
 
-- A copy with a lower stamp seemed harmless. It made the node's ladder a repeat, which brought back a bump that the ladder had ended. Such a copy is now left out.
+- A copy with a lower stamp seemed harmless. It made the node's ladder a repeat, which brought back a bump that the ladder had ended. Such a copy is now left out, ended or not.
 - A bump that had lost to a repeated ladder was put below the repeat. It then survived or not by the clock, since a repeat ends only what came before its first call.
-- The room of ten minutes after an import that is ahead of the clock was to go. It stays, because two stores that count on from one stamp would give two calls the same.
+- The room of ten minutes after an import that is ahead of the clock was to go. It stays, because two stores that count on from one stamp would give two calls the same. Two stores that had left the same room did just that, and an abandonment ended the other's payment, so the room now varies.
 
 ## What is left
 

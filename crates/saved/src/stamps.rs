@@ -55,8 +55,10 @@ impl Stamps {
     /// its store has gone on to take, or a later merge could take two calls for one.
     pub fn leave_room(&self, clock: Clock) {
         let Timestamp(imported) = self.highest_imported();
-        if imported > Timestamp::at(clock).0 + MAX_SKEW_US {
-            self.follow(Timestamp(imported.saturating_add(ROOM_US)));
+        let (Timestamp(now), least) = (Timestamp::at(clock), imported.saturating_add(ROOM_US));
+        // Nor those of another store that has had the same import.
+        if imported > now + MAX_SKEW_US && self.highest() < Timestamp(least) {
+            self.follow(Timestamp(least.saturating_add(now % ROOM_US)));
         }
     }
 

@@ -105,7 +105,8 @@ impl Merge {
             if ruling.favours_backup(other) {
                 let lift = (other.stamp <= own.stamp).then_some(other.stamp);
                 lifts_from = lifts_from.into_iter().chain(lift).min();
-            } else if other.is_twin_of(own) {
+            } else if other.is_twin_of(own) || other.fate != Fate::Stands && other.name == own.name
+            {
                 plan.leave_out(other);
             } else {
                 losers.push((*other, own.stamp));
