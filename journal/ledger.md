@@ -1,6 +1,6 @@
 # A ledger of facts
 
-**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** Two of seven stages are built, and [half of the fourth](removals.md). **No code was written for stages 3, 5, 6 and 7, or for the rest of 4**, so [the reasons against them](#the-stages-to-come) are from reading alone. `saved` has grown meanwhile, by about 5,000 lines without its tests, with accounts, slots and labels among them. The second is [one stamp for every call](one-stamp.md). The first is the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
+**Store what wallets asked for, with one stamp each, and derive every ending with one pure function.** Two of seven stages are built, and [half of the fourth](removals.md). **No code was written for stages 3, 5, 6 and 7, or for the rest of 4**, so [the reasons against them](#it-stops-here) are from reading alone. `saved` has grown meanwhile, by about 5,000 lines without its tests, with accounts, slots and labels among them. The second is [one stamp for every call](one-stamp.md). The first is the rules, as [a crate](../crates/ledger) that can ask no pool, clock or log, and [an audit](../crates/saved/src/audit) that holds the stored endings to them in tests. The program has neither.
 
 ## The problem
 
@@ -83,67 +83,22 @@ Of the fresh seeds `20000..24000`, six failed before these changes, and five of 
 
 The last five rows of the first table are the work of stages 2 and 4, and no new rules. The lost entries show that a ceiling beside each member's key is not enough: a resumed group never saw the stamps that it lost. That becomes part of the limit on wrong clocks.
 
-## A fact's bytes
+## It stops here
 
-Nothing writes these yet. They need a change of format, or can join `ferro data 3` until that is released. Integers are little-endian, and a list starts with its length as a varint.
+Five more stages were planned, with a format for facts and a budget of 7,150 lines in place of 11,449. d8508d99 has those plans. They were weighed against the 127 reports on that release, by reading.
 
-| Field | Bytes | |
+| Stage | Planned hours | Reports that it would prevent, at best |
 |---|--:|---|
-| Version | 1 | 8 |
-| Stamp | 8 | It never changes. |
-| Kind | 1 | 0 submission, 1 arming, 2 firing, 3 abandonment, 4 disarming |
-| Account | varint | 0 is the wallet of `wallet_auth`, and 1 the strangers. The accounts' file gives each name its number, which is never used again. |
-| Call id | 16 | Drawn by the gateway or the lone node. A retry has the same. Zero for a firing. |
-| The kind's fields | | Below |
-| Extensions | | Tag, varint length and value, ended by a tag of 0. An unknown tag is refused. |
+| 3. Call ids | 4 | 2 |
+| The rest of 4. Armed records are facts | 5 or more | 8, of which three were freed slots |
+| 5. Derived endings | 9 | 2. It still forgets under a quota. |
+| 6. An outbox for parked calls | 4 | 2 |
 
-| Kind | Fields |
-|---|---|
-| Submission | A byte for payment or package, the members, the rungs with their priorities, the priority, and a varint for the value of each coin that none of those creates, in the order of inputs |
-| Arming | The same, with each value raised by one so that 0 is unknown. Then the height, and the awaited txids. |
-| Firing | The arming's stamp, and the start of its count: parents, least height and locked height |
-| Abandonment | The txid, the height, and a byte that says whether it is for every account, as the operator's is |
-| Disarming | The funding outpoint, and that byte |
+A few hundred lines of other rules reach those 14. The ledger answers *which call ends which*, and that largely held. The bugs were about who pays, and about what a store cannot know.
 
-| Tag | Extension | On |
-|--:|---|---|
-| 1 | Label: up to 64 bytes of UTF-8 | Submissions and armings |
-| 2 | Deadline: a height | Submissions. A ladder must have it. |
-| 3 | Deadline: blocks after the start | Armings. A ladder must have it. |
-| 4 | Goal: 1 for the parents, 2 for a rung whose parents had confirmed. Absent for the rung. | Ladders |
-| 5 | Funding outpoint | Armings |
-| 6 | Slot, of up to 64 bytes, and an 8-byte sequence | Armings |
-| 7 | Premise: a coin and its spender | Abandonments |
+**The crate and the audit stay as a frozen oracle.** They are in no release, and have found five bugs. They know no slot, label or goal, and are not to be taught those, which are simpler as checks in the tower's model.
 
-A repeat is a fact of its own, so its label, deadline and goal are the ones that count. A slot needs one more rule: an arming is ended by any of its account and slot with a higher sequence, earlier or later. A slot is then a subject, as a channel is, and that arming may not be forgotten while its channel is open.
-
-What a node observes stays under the next key, as *notes*: ancestors, lighter witnesses, a ladder's progress and a conflict's block. Copies merge by the union, the lightest and the highest.
-
-| An old value | Is read as |
-|---|---|
-| A body of versions 4 to 7 | A submission or an abandonment, with its timestamp |
-| With `repeats_since` | Also a submission at that stamp |
-| With a fuse | An arming at `armed_at`, and a firing at its timestamp |
-| A remainder | A call that ends nothing, and keeps its `beaten` |
-| An ended flag | Final, since its cause may be forgotten |
-| `seen` | A condition that only the reader of old facts keeps |
-| An armed row, and a tombstone | An arming, and an abandonment or a disarming |
-
-[`audit/reading.rs`](../crates/saved/src/audit/reading.rs) is the start of that reader.
-
-## The stages to come
-
-Each lands alone, passes every case, and leaves less code than it found. Run the audit at each, and take out the exception that the stage has cured.
-
-| Stage | Needs | What to do | What goes |
-|---|---|---|---|
-| 3. Call ids | The format | A retry that finds its id succeeds. Any other call is void if it has not seen an acknowledged call among its kin. | `Lateness`, `knew_arming_of`, `awaits_first_call`, `is_in_doubt` |
-| 4. Armed records are facts | 2 | A firing writes a few dozen bytes, and moves the call from the small index to the catalog. | The fired copies. `disarming`, `misfirings` and `member/firings` have gone. |
-| 5. Endings are derived | 2 | Every way in calls `Ledger::add`. The catalog has an entry for each part, and standings are cached with the last serial that they cover. Keep `telling_coins`, or a loop of bumps is quadratic. | `Survey`, `supersede`, `remainder`, `survivors`, `beaten`, `calls/salvage`, and the audit |
-| 6. The outbox | 3, 5 | A parked call is a command that goes to the leader's ordinary judge. | `rule`, `rule_own` |
-| 7. The specification | 4, 5 | Sections 4 and 5 shrink to under 2,700 words. | |
-
-The directory is `ferro data 3` by now, but its records are still of version 7, with more tags. Stages 3, 5, 6 and the rest of 4 were weighed against the code, and not built. This is by reading:
+Stages 3, 5, 6 and the rest of 4 were weighed against the code, and not built. This is by reading:
 
 | Stage | Why it cannot land alone with less code |
 |---|---|
@@ -154,5 +109,3 @@ The directory is `ferro data 3` by now, but its records are still of version 7, 
 | 7 | It needs 4 and 5. |
 
 So the order of the stages was a wrong guess. What would let code go is one conversion: a start, a restore and a group's upgrade turn every old record into facts, and the group logs nothing meanwhile. Stages 4 to 6 are then one change, which needs all the cases and an independent attack before it lands. It was not begun: no prototype shows that it would fit the budget, and the cures of bugs that lose data went first.
-
-The budget is 7,150 lines in place of 11,449. Users will notice four things. A merge from an unrelated store goes by stamps. A wrong clock can misorder a call that is made before a restore, if the key's directory was lost too. A stamp can be ahead of the clock, so no timer may read one. And a remainder is exported as its whole call.

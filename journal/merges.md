@@ -30,6 +30,8 @@ A third store's calls keep their stamps, which may be low. So a store counts as 
 
 - A copy with a lower stamp seemed harmless. It made the node's ladder a repeat, which brought back a bump that the ladder had ended. Such a copy is now left out, ended or not.
 - A bump that had lost to a repeated ladder was put below the repeat. It then survived or not by the clock, since a repeat ends only what came before its first call.
+- The backup's disarming took the place of the node's, and a second merge then let the stamps revive a close that had lost. What a node has imported once, and lacks, now always loses.
+- A disputed bump was imported below its ladder, and so as superseded. Its wallet's repeat then ended nothing, as a black-box case showed. It is now left out.
 - The room of ten minutes after an import that is ahead of the clock was to go. It stays, because two stores that count on from one stamp would give two calls the same. Two stores that had left the same room did just that, and an abandonment ended the other's payment, so the room now varies.
 
 ## What is left

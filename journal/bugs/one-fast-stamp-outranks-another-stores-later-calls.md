@@ -32,3 +32,5 @@ A backup now says what its highest stamp was, and what its clock said. If the st
 - [The other way round](fast-node-outranks-a-new-stores-merge.md) needed the time of each call, and is fixed too.
 - A package that was sent twice before such a restore keeps its first stamp, so it does not supersede the backup's. Both stay saved, as rivals.
 - A backup of f7429a71 gives no clock. Only those of its calls are ahead that were made under the fast one, and their kin.
+
+[Merges now go by no clock](../merges.md), which has replaced the repeats.

@@ -18,4 +18,4 @@ An old disk fires a record that had been abandoned or disarmed. Its wallet saves
 
 Whether a call is a repeat is stored with its record, and is looked at again only when a copy of that record is imported. A backup may have just the removal. In 21844 the copy is of a firing that took its first call from before an abandonment.
 
-[Derived endings](../ledger.md#the-stages-to-come) would cure it.
+[Derived endings](../ledger.md#it-stops-here) would cure it.

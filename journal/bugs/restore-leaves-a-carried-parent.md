@@ -20,4 +20,4 @@ A remainder is a stored conclusion. The restored bump had ended the package earl
 
 ## What failed
 
-An imported bump was made to end a remainder whose members it all had, if no earlier bump had superseded that record. But such a bump may come later in the same backup, and the remainder was then lost for good. Two random tests showed that at once. Only [derived endings](../ledger.md#the-stages-to-come) are right in every order.
+An imported bump was made to end a remainder whose members it all had, if no earlier bump had superseded that record. But such a bump may come later in the same backup, and the remainder was then lost for good. Two random tests showed that at once. Only [derived endings](../ledger.md#it-stops-here) are right in every order.

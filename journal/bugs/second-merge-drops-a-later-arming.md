@@ -21,6 +21,8 @@ Two guesses had been added to spare refusals: that a call of unknown time is a c
 
 ## Fix
 
+[Merges now go by no clock](../merges.md). This was the first fix.
+
 The guesses are gone. Only a call that both stores have with the same stamp is shared, unless each has counted that stamp out itself. Repeats begin half a second above the backup. Labels and deadlines count as a disagreement.
 
 ## Cost

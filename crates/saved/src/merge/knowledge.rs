@@ -58,6 +58,10 @@ impl Knowledge {
         self.gaps_in(other).next().is_none()
     }
 
+    pub(super) fn had_of(&self, other: &Self) -> Timestamp {
+        self.had(other.name)
+    }
+
     pub(super) fn has_met(&self, other: &Self) -> bool {
         self.others.contains_key(&other.name)
     }

@@ -26,6 +26,8 @@ pub struct Merge {
     backup: Side,
     /// The node has taken its calls above this stamp since the merge began.
     begun_at: Timestamp,
+    /// It has imported those of the backup up to this one before. Unlike what it has merely seen, a loss voids that.
+    imported_upto: Timestamp,
 }
 
 #[derive(Debug)]
@@ -81,7 +83,8 @@ impl Merge {
                 }
             }
         }
-        Self { node, backup, begun_at: known.highest }
+        let imported_upto = known.had_of(other).min(backup_seen);
+        Self { node, backup, begun_at: known.highest, imported_upto }
     }
 
     /// No call of the backup gets a higher stamp than this. The node must follow it before its history is read.
@@ -105,8 +108,7 @@ impl Merge {
             if ruling.favours_backup(other) {
                 let lift = (other.stamp <= own.stamp).then_some(other.stamp);
                 lifts_from = lifts_from.into_iter().chain(lift).min();
-            } else if other.is_twin_of(own) || other.fate != Fate::Stands && other.name == own.name
-            {
+            } else if self.is_left_out(own, other, ruling) {
                 plan.leave_out(other);
             } else {
                 losers.push((*other, own.stamp));
@@ -121,6 +123,16 @@ impl Merge {
         let common = if has_own { self.node.seen_upto } else { highest };
         plan.overlap = Overlap { had: highest, common };
         plan
+    }
+
+    /// Whether a record that has lost must not even be imported as the earlier.
+    fn is_left_out(&self, own: &Call, other: &Call, ruling: Ruling) -> bool {
+        if own.name == other.name {
+            return other.is_twin_of(own) || other.fate != Fate::Stands;
+        }
+        // To send it again would then be a repeat, which could not end its rival.
+        let is_overruled = ruling == Ruling::Dispute || other.stamp <= self.backup.seen_upto;
+        is_overruled && own.name.is_some() && other.is_wanted() && !other.is_armed()
     }
 
     /// Visits each call of the node and call of the backup that disagree, unless the backup's stamp is rightly the later.
@@ -167,6 +179,9 @@ impl Merge {
         let is_shared = self.node.is_shared[own.place()] || self.backup.is_shared[other.place()];
         match (theirs.stamp <= self.backup.seen_upto, ours.stamp <= self.node.seen_upto) {
             _ if ours.stamp > self.begun_at => Order::Node,
+            _ if theirs.stamp <= self.imported_upto && !self.backup.is_shared[other.place()] => {
+                Order::Node
+            }
             (true, true) => Order::Stamps,
             _ if is_shared => Order::Stamps,
             (true, false) => Order::Node,

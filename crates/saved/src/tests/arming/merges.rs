@@ -144,7 +144,7 @@ impl Side {
     }
 
     /// Every record that is wanted, with its deadline, and how many rows there are.
-    fn wanted(&mut self) -> (BTreeSet<(Txid, Option<u32>)>, (usize, usize)) {
+    fn wanted(&mut self) -> (BTreeMap<Txid, Option<u32>>, (usize, usize)) {
         let listed =
             self.rig.list(Query::default(), 99).into_iter().filter(|it| it.state.is_some());
         let named = listed.map(|it| {
@@ -216,9 +216,11 @@ impl World {
     }
 }
 
-fn seeds(count: u64) -> std::ops::Range<u64> {
+/// Two that have once failed come first.
+fn seeds(count: u64) -> impl Iterator<Item = u64> {
     let first = std::env::var("MERGE_SEED").map_or(0, |it| it.parse().unwrap());
-    first..first + std::env::var("MERGE_SEEDS").map_or(count, |it| it.parse().unwrap())
+    let count = std::env::var("MERGE_SEEDS").map_or(count, |it| it.parse().unwrap());
+    [752, 904].into_iter().filter(move |_| first == 0).chain(first..first + count)
 }
 
 /// The second store stands in from a backup of the first, or begins empty. Its backup is merged twice.
