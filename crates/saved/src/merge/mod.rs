@@ -222,7 +222,8 @@ fn between_wishes(own: &Call, other: &Call) -> Option<Ruling> {
     let (wanted, ended) = match (own.is_wanted(), other.is_wanted()) {
         (true, true) => {
             let differ = own.deadline.zip(other.deadline).is_some_and(|(a, b)| a != b);
-            let agreed = other.is_twin_of(own).then_some(Ruling::Node);
+            // As the earlier it would be left out, and an ending that has seen only the node's would end both.
+            let agreed = other.is_twin_of(own).then_some(Ruling::Backup);
             return (own.name == other.name && differ).then_some(Ruling::Dispute).or(agreed);
         }
         (true, false) => (own, other),
