@@ -106,7 +106,9 @@ impl Merge {
                 _ => {}
             }
             if ruling.favours_backup(other) {
-                let lift = (other.stamp <= own.stamp).then_some(other.stamp);
+                // A twin takes the place of the node's own call, which must stay one that no other store has seen.
+                let stands_for_both = other.is_twin_of(own) && own.stamp > self.node.seen_upto;
+                let lift = (other.stamp <= own.stamp || stands_for_both).then_some(other.stamp);
                 lifts_from = lifts_from.into_iter().chain(lift).min();
             } else if self.is_left_out(own, other, ruling) {
                 plan.leave_out(other);

@@ -220,7 +220,7 @@ impl World {
 fn seeds(count: u64) -> impl Iterator<Item = u64> {
     let first = std::env::var("MERGE_SEED").map_or(0, |it| it.parse().unwrap());
     let count = std::env::var("MERGE_SEEDS").map_or(count, |it| it.parse().unwrap());
-    [752, 904, 2_465].into_iter().filter(move |_| first == 0).chain(first..first + count)
+    [752, 904, 2_225, 2_465].into_iter().filter(move |_| first == 0).chain(first..first + count)
 }
 
 /// The second store stands in from a backup of the first, or begins empty. Its backup is merged twice.
