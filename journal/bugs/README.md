@@ -8,14 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-827 of 924 are fixed, and 10 are physical limits.
+832 of 924 are fixed, and 10 are physical limits.
 
 ## Open
 
-- After a restart or an election, `--merge --settled` can undo the calls that were made to settle it. ([Details](restart-forgets-that-calls-settle-a-merge.md))
-- A merge into a node whose clock is slow can drop a justice that its stand-in acknowledged. ([Details](slow-clock-reverses-a-stand-ins-merge.md))
-- A merge into a node whose clock is fast can drop a justice that its stand-in acknowledged. ([Details](steady-fast-clock-outranks-a-stand-in.md))
-- At a lone node, `--merge --settled` can revive what its wallet has abandoned twice. ([Details](lone-node-cannot-settle-an-abandonment.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -80,7 +76,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A group's members can disagree on an account's `fees_sat` until they restart. ([Details](members-disagree-on-fees-paid.md))
 - While any open record has missed its deadline, `FerroAtRisk` cannot fire. ([Details](missed-deadline-silences-the-alert-for-risks.md))
 - Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
-- After a clock was fast, two backups of one store can be refused as disputed. ([Details](two-backups-of-one-store-are-disputed.md))
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
 - An accounts' file that changes several times a second is not applied until it rests. ([Details](busy-accounts-file-is-never-applied.md))
@@ -179,7 +174,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [replaced-member-returns-and-undoes-commits](replaced-member-returns-and-undoes-commits.md) | 1 | lost data | fixed |
 | [resent-ladder-ends-its-bump-after-64](resent-ladder-ends-its-bump-after-64.md) | 1 | lost data | fixed |
 | [resent-package-ends-an-arming-before-the-restore](resent-package-ends-an-arming-before-the-restore.md) | 1 | lost data | fixed |
-| [restart-forgets-that-calls-settle-a-merge](restart-forgets-that-calls-settle-a-merge.md) | 1 | lost data | **open** |
+| [restart-forgets-that-calls-settle-a-merge](restart-forgets-that-calls-settle-a-merge.md) | 1 | lost data | fixed |
 | [restore-revives-an-ended-armed-record](restore-revives-an-ended-armed-record.md) | 1 | lost data, crash or hang | fixed |
 | [restore-takes-a-watchtower-for-empty](restore-takes-a-watchtower-for-empty.md) | 1 | lost data | fixed |
 | [restored-abandoned-copy-ends-a-later-arming](restored-abandoned-copy-ends-a-later-arming.md) | 1 | lost data | fixed |
@@ -192,10 +187,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [second-restore-misses-the-fork](second-restore-misses-the-fork.md) | 1 | lost data | fixed |
 | [second-restore-revives-what-has-ended](second-restore-revives-what-has-ended.md) | 1 | lost data, crash or hang | fixed |
 | [second-salvage-drops-every-record](second-salvage-drops-every-record.md) | 1 | lost data | fixed |
-| [slow-clock-reverses-a-stand-ins-merge](slow-clock-reverses-a-stand-ins-merge.md) | 1 | lost data | **open** |
+| [slow-clock-reverses-a-stand-ins-merge](slow-clock-reverses-a-stand-ins-merge.md) | 1 | lost data | fixed |
 | [sole-survivor-never-fires-its-last-arming](sole-survivor-never-fires-its-last-arming.md) | 1 | lost data | fixed |
 | [split-brings-an-armed-deadline-forward](split-brings-an-armed-deadline-forward.md) | 1 | lost data | fixed |
-| [steady-fast-clock-outranks-a-stand-in](steady-fast-clock-outranks-a-stand-in.md) | 1 | lost data | **open** |
+| [steady-fast-clock-outranks-a-stand-in](steady-fast-clock-outranks-a-stand-in.md) | 1 | lost data | fixed |
 | [stranger-ends-anothers-claim](stranger-ends-anothers-claim.md) | 1 | lost data, security | fixed |
 | [trailing-leader-takes-the-state-after-a-public-one](trailing-leader-takes-the-state-after-a-public-one.md) | 1 | lost data, wrong answer | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
@@ -357,7 +352,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [leaderless-member-raises-a-parked-ladder](leaderless-member-raises-a-parked-ladder.md) | 1 | broken promise | fixed |
 | [leaders-ladder-outbids-a-followers-parked-bump](leaders-ladder-outbids-a-followers-parked-bump.md) | 1 | broken promise | fixed |
 | [local-pin-silences-a-builders-own-package](local-pin-silences-a-builders-own-package.md) | 1 | broken promise | fixed |
-| [lone-node-cannot-settle-an-abandonment](lone-node-cannot-settle-an-abandonment.md) | 1 | broken promise | **open** |
+| [lone-node-cannot-settle-an-abandonment](lone-node-cannot-settle-an-abandonment.md) | 1 | broken promise | fixed |
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
@@ -850,7 +845,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [subscriber-hears-the-old-tip-last](subscriber-hears-the-old-tip-last.md) | 3 | wrong answer | fixed |
 | [surplus-arguments-are-ignored](surplus-arguments-are-ignored.md) | 3 | wrong answer | fixed |
 | [tall-ladder-misses-a-distant-conflict](tall-ladder-misses-a-distant-conflict.md) | 3 | wrong answer | fixed |
-| [two-backups-of-one-store-are-disputed](two-backups-of-one-store-are-disputed.md) | 3 | wrong answer | **open** |
+| [two-backups-of-one-store-are-disputed](two-backups-of-one-store-are-disputed.md) | 3 | wrong answer | fixed |
 | [unpaired-child-outlives-its-abandoned-parent](unpaired-child-outlives-its-abandoned-parent.md) | 3 | wrong answer | fixed |
 | [unsynced-spends-are-never-synced](unsynced-spends-are-never-synced.md) | 3 | wrong answer | fixed |
 | [withheld-record-is-restored-untold](withheld-record-is-restored-untold.md) | 3 | wrong answer | fixed |

@@ -25,7 +25,7 @@ The calls after an import whose stamp is ahead of the clock begin ten minutes ab
 
 ## So is the new machine's
 
-A backup now says what its highest stamp was, and what its clock said. If the stamp was ahead, a restore to a store that has never met it first [repeats the calls](../../crates/saved/src/lead.rs) that were made there since, in their order and just above the backup. That holds for removals and bumps too, after the hour has passed, and for a backup that was taken while the clock was still fast. [The design](../one-stamp.md#a-backup-that-is-ahead) has the options.
+A backup now says what its highest stamp was, and what its clock said. If the stamp was ahead, a restore to a store that has never met it first repeats the calls that were made there since, in their order and just above the backup. That holds for removals and bumps too, after the hour has passed, and for a backup that was taken while the clock was still fast. [The design](../one-stamp.md#a-backup-that-is-ahead) has the options.
 
 ## What is left
 
