@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-832 of 924 are fixed, and 10 are physical limits.
+832 of 927 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -47,6 +47,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
 - While a group's leader lacks a block that its gateway has shown, every `submitladder` gets -20, but the gateway's `/health` is 200. The members still send the ladder to the builders, so repeat the call. ([Details](gateway-is-healthy-while-its-leader-is-behind.md))
 - While a group cannot commit, Core Lightning's close gets no child. ([Details](group-in-doubt-leaves-a-close-without-a-child.md))
+- An armed record is charged for a copy of its fee coin's pooled ancestors, even once they have confirmed, so a slot's next state of the same size can get `storage-failed`. Use a confirmed fee coin, or first submit that coin's transaction to the same node. ([Details](kept-ancestors-refuse-a-slots-next-state.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
@@ -66,6 +67,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
 - If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
 - With `--config` or `--dir`, a command ignores `--auth` and acts as the operator. To act for an account, name the server by `--url`. ([Details](command-ignores-its-auth.md))
+- An account's confirmed records are charged for up to 32 KiB of confirmed ancestors each, which it never sent, so its rescues can be refused for 144 blocks with nothing open. Abandoning confirmed records makes room. ([Details](confirmed-ancestors-shut-out-an-accounts-rescues.md))
 - The dashboard cuts off long labels, names no account, and can put a search's result off the screen. ([Details](dashboard-hides-what-it-found.md))
 - `listatrisk` can give a `feerate` of null. ([Details](dormant-record-is-listed-without-a-feerate.md))
 - Electrum's `testmempoolaccept` can allow two transactions that meet only in the pool, and exclude each other. ([Details](dry-run-judges-relatives-apart.md))
@@ -78,6 +80,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
+- An armed record can send an abandoned payment that it spends from, if that was saved only after the arming or is a further ancestor. Abandon the armed record too. ([Details](armed-record-sends-an-abandoned-parent.md))
 - An accounts' file that changes several times a second is not applied until it rests. ([Details](busy-accounts-file-is-never-applied.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
@@ -657,6 +660,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [junk-starves-a-link-off-the-routes](junk-starves-a-link-off-the-routes.md) | 2 | broken promise | fixed |
 | [junked-rescues-never-pass-a-full-builder](junked-rescues-never-pass-a-full-builder.md) | 2 | broken promise | fixed |
 | [justice-waits-for-the-burial-of-other-channels](justice-waits-for-the-burial-of-other-channels.md) | 2 | broken promise | fixed |
+| [kept-ancestors-refuse-a-slots-next-state](kept-ancestors-refuse-a-slots-next-state.md) | 2 | broken promise | **open** |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
 | [ladder-waits-for-one-that-no-builder-holds](ladder-waits-for-one-that-no-builder-holds.md) | 2 | broken promise | fixed |
 | [large-parcel-stops-at-a-refusing-builder](large-parcel-stops-at-a-refusing-builder.md) | 2 | broken promise | fixed |
@@ -779,6 +783,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [cheaper-bump-passes-after-a-reorganization](cheaper-bump-passes-after-a-reorganization.md) | 3 | wrong answer | fixed |
 | [clock-orders-two-armings](clock-orders-two-armings.md) | 3 | wrong answer | fixed |
 | [command-ignores-its-auth](command-ignores-its-auth.md) | 3 | wrong answer | **open** |
+| [confirmed-ancestors-shut-out-an-accounts-rescues](confirmed-ancestors-shut-out-an-accounts-rescues.md) | 3 | wrong answer | **open** |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-large-ancestor-goes-unseen](conflict-of-a-large-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-pruned-parent-goes-unseen](conflict-of-a-pruned-parent-goes-unseen.md) | 3 | wrong answer | fixed |
@@ -873,6 +878,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [account-cannot-pay-for-144-blocks-after-its-bumps](account-cannot-pay-for-144-blocks-after-its-bumps.md) | 3 | broken promise | fixed |
 | [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
+| [armed-record-sends-an-abandoned-parent](armed-record-sends-an-abandoned-parent.md) | 3 | broken promise | **open** |
 | [arming-passes-a-void-one-in-its-batch](arming-passes-a-void-one-in-its-batch.md) | 3 | broken promise | fixed |
 | [backup-from-before-the-upgrade-revives-a-fired-ladder](backup-from-before-the-upgrade-revives-a-fired-ladder.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |

@@ -1,0 +1,28 @@
+# kept-ancestors-refuse-a-slots-next-state
+
+- **State:** open
+- **Rank:** 2
+- **Kind:** broken promise
+- **Found by:** a model's test of honest use after [the cure for evicted fee coins](../present-parents.md)
+- **Cases:** `an_accounts_next_states_are_taken_although_their_fee_coins_are_unconfirmed`, `a_full_node_takes_a_next_state_whose_fee_coin_is_unconfirmed`
+- **Tests:** none
+
+## Known issue
+
+An armed record is charged for a copy of its fee coin's pooled ancestors, even once they have confirmed, so a slot's next state of the same size can get `storage-failed`. Use a confirmed fee coin, or first submit that coin's transaction to the same node.
+
+## How it showed
+
+An account with an armed quota of 1 MB had 100 channels in 59,900 bytes. Each armed a next state of the same size, whose fee coin came from somebody's pooled payout of 31 kB. 38 were refused, so their old states stayed armed and could not be revoked. The same account could arm only 31 justices on one such coin. Neither a block nor a repeat gave the room back.
+
+At a node whose own armed quota is full, an ordinary payment with three inputs is enough.
+
+It breaks the promise that a full quota still takes a slot's next state. It is a regression: d8508d99 takes all of these calls.
+
+## Cause
+
+`Arming::vet` in `saved/src/watch/armed.rs` copies the pooled ancestors into each row, and `disk_bytes` counts them. `exceeded_by` in `watch/draft.rs` compares that size with the earlier state's. Nothing drops a copy that has confirmed.
+
+## What would fix it
+
+To arm a record without its ancestors if it fits only so, and to drop those that are buried. That was not tried.
