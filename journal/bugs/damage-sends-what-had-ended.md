@@ -4,8 +4,8 @@
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on restores and damage
-- **Cases:** `one_bad_sector_makes_no_wallet_pay_twice`, `one_flipped_bit_fires_no_disarmed_record`
-- **Tests:** `no_bad_sector_takes_an_ending_before_or_after_cleaning`, `the_disk_is_told_to_keep_abandonments_and_disarmings_twice_and_nothing_else`, `one_bad_sector_makes_no_wallet_pay_twice`, `damage_at_a_few_places_lets_out_nothing_and_stops_nothing_later`
+- **Cases:** `one_bad_sector_makes_no_wallet_pay_twice`, `one_flipped_bit_fires_no_disarmed_record`, `damage_at_a_few_places_lets_out_nothing_and_stops_nothing_later`
+- **Tests:** `no_bad_sector_takes_an_ending_before_or_after_cleaning`, `the_disk_is_told_to_keep_abandonments_and_disarmings_twice_and_nothing_else`, `one_bad_sector_makes_no_wallet_pay_twice`
 
 ## How it showed
 

@@ -4,8 +4,8 @@
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on restores and damage
-- **Cases:** `an_intact_ladder_outbids_its_rival_after_unrelated_damage`, `an_intact_timed_close_fires_after_unrelated_damage`
-- **Tests:** `no_write_is_spared_if_a_later_one_is_lost_however_cleaning_has_moved_them`, `every_write_after_the_last_damaged_byte_is_spared`, `damage_at_a_few_places_lets_out_nothing_and_stops_nothing_later`, `early_damage_does_not_vouch_for_an_old_copy_or_a_lost_tail`
+- **Cases:** `an_intact_ladder_outbids_its_rival_after_unrelated_damage`, `an_intact_timed_close_fires_after_unrelated_damage`, `damage_at_a_few_places_lets_out_nothing_and_stops_nothing_later`, `early_damage_does_not_vouch_for_an_old_copy_or_a_lost_tail`
+- **Tests:** `no_write_is_spared_if_a_later_one_is_lost_however_cleaning_has_moved_them`, `every_write_after_the_last_damaged_byte_is_spared`, `damage_before_a_close_spares_it_unless_it_was_imported`, `an_intact_timed_close_fires_after_unrelated_damage`
 
 ## How it showed
 

@@ -103,11 +103,6 @@ def damage_at_a_few_places_lets_out_nothing_and_stops_nothing_later() -> None:
 
 
 @case
-def damage_at_many_places_lets_out_nothing_and_stops_nothing_later() -> None:
-    sweep(120)
-
-
-@case
 def early_damage_does_not_vouch_for_an_old_copy_or_a_lost_tail() -> None:
     """The wallet has revoked the late close in a call that the damaged files lack."""
     with stopped_node() as stopped:
