@@ -8,10 +8,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-832 of 927 are fixed, and 10 are physical limits.
+832 of 930 are fixed, and 10 are physical limits.
 
 ## Open
 
+- If a gateway is cut off with one member and gets "No route to host" for the others, that member outbids a wallet's committed bump with the ladder that it has ended. ([Details](no-route-passes-for-a-stopped-group.md))
+- While a member of d8508d99 leads upgraded ones, a call that is repeated with a further parent leaves them with different records. If that parent is then abandoned, the old leader keeps the ladder for good, and pays its top rung. ([Details](upgraded-followers-join-an-old-leaders-records.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -32,6 +34,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro-status` hides the builders' refusal of a close's child once Core Lightning has sent both again. ([Details](plugin-status-hides-a-pinned-child.md))
 - The Electrum server's `/health?private` is 200 while its account's quota is full. ([Details](private-health-ignores-its-accounts-quota.md))
 - If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
+- A ladder that is sent again with a bump of one of its side members keeps both, and so is `waiting` for good, and `conflicted` once the bump confirms. Send the bump by itself first. ([Details](resent-ladder-keeps-a-beaten-side-member.md))
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
 - Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
 - `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
@@ -359,6 +362,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
+| [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | **open** |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
@@ -377,6 +381,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [state-sent-before-its-arming-takes-no-slot](state-sent-before-its-arming-takes-no-slot.md) | 1 | broken promise | fixed |
 | [stuck-payments-shut-out-a-justice](stuck-payments-shut-out-a-justice.md) | 1 | broken promise | fixed |
 | [unrelated-damage-stops-intact-ladders-and-closes](unrelated-damage-stops-intact-ladders-and-closes.md) | 1 | broken promise | fixed |
+| [upgraded-followers-join-an-old-leaders-records](upgraded-followers-join-an-old-leaders-records.md) | 1 | broken promise | **open** |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [arming-a-saved-package-ends-a-later-ladder](arming-a-saved-package-ends-a-later-ladder.md) | 2 | lost data | fixed |
@@ -533,6 +538,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [reorganization-of-full-blocks-hides-the-rival](reorganization-of-full-blocks-hides-the-rival.md) | 2 | wrong answer | fixed |
 | [repeat-outlasts-its-first-calls-end](repeat-outlasts-its-first-calls-end.md) | 2 | wrong answer | **open** |
 | [repeat-revives-a-superseded-ladder](repeat-revives-a-superseded-ladder.md) | 2 | wrong answer | fixed |
+| [resent-ladder-keeps-a-beaten-side-member](resent-ladder-keeps-a-beaten-side-member.md) | 2 | wrong answer | **open** |
 | [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | fixed |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-builder-prices-an-empty-pool](restarted-builder-prices-an-empty-pool.md) | 2 | wrong answer | fixed |

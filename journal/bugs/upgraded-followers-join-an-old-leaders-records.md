@@ -1,0 +1,22 @@
+# upgraded-followers-join-an-old-leaders-records
+
+- **State:** open
+- **Rank:** 1
+- **Kind:** broken promise
+- **Found by:** a model's test of an upgrade from d8508d99
+- **Cases:** `members_agree_on_a_repeat_that_an_old_leader_has_logged`
+- **Tests:** none
+
+## Known issue
+
+While a member of d8508d99 leads upgraded ones, a call that is repeated with a further parent leaves them with different records. If that parent is then abandoned, the old leader keeps the ladder for good, and pays its top rung.
+
+## How it showed
+
+Both followers are upgraded. A wallet sends a ladder without its pooled parent, sends it again with that, and abandons the parent. The leader has the ladder, and the followers answer -5. That lasts after the leader's upgrade, so the gateway's answer depends on who leads.
+The wallet then abandons the ladder at 1,000 sat, which succeeds. Three blocks later the builder holds its rung of 1,024,000 sat. A package's members differ likewise. If the calls come before the upgrade, all agree and nothing is paid. It breaks the promises that an abandoned record is not offered, and that an upgrade in turn loses no call.
+
+## Cause
+
+Read, and the control agrees. The old leader logs two records. An upgraded member finds the copies of an entry by `is_same` in `saved/src/wish.rs`, and so puts the second in the place of the first. Entries end records by the leader's serials, so no later leader names the one that only the old member has kept.
+A new leader lists the narrower copy in the entry's `ends`. To join records of the log only then was not tried.
