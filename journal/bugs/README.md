@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-832 of 930 are fixed, and 10 are physical limits.
+832 of 932 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -56,12 +56,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, unless a gateway sees that the others have stopped. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
+- If a builder's line begins to lose packets at random while traffic is light, the builder can get only about 400 payments a second for as long as the losses last. ([Details](lossy-line-starves-a-builder-when-traffic-rises.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
 - A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
 - With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
+- For 12 s after a builder was last short of time, a relay that has no other honest peer, no courier and `gossip.express = false` delivers nothing. Leave the courier or `express` on. ([Details](short-builder-mutes-its-only-relay.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
 - Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
@@ -687,6 +689,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [long-directory-arms-no-penalty](long-directory-arms-no-penalty.md) | 2 | broken promise | **open** |
 | [long-uploads-hold-up-a-rescue](long-uploads-hold-up-a-rescue.md) | 2 | broken promise | fixed |
 | [lossy-line-starves-a-builder](lossy-line-starves-a-builder.md) | 2 | broken promise | fixed |
+| [lossy-line-starves-a-builder-when-traffic-rises](lossy-line-starves-a-builder-when-traffic-rises.md) | 2 | broken promise | **open** |
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
@@ -728,6 +731,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [saturated-builder-does-not-recover](saturated-builder-does-not-recover.md) | 2 | broken promise | fixed |
 | [search-floods-a-large-network](search-floods-a-large-network.md) | 2 | broken promise | fixed |
 | [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | fixed |
+| [short-builder-mutes-its-only-relay](short-builder-mutes-its-only-relay.md) | 2 | broken promise | **open** |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [slots-use-up-the-reserve-for-bumps](slots-use-up-the-reserve-for-bumps.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |
