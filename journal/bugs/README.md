@@ -13,6 +13,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 ## Open
 
 - If a gateway is cut off with one member and gets "No route to host" for the others, that member outbids a wallet's committed bump with the ladder that it has ended. ([Details](no-route-passes-for-a-stopped-group.md))
+- A ladder that is sent again gets back a side member that has been replaced, which can publish that payment, or leave the ladder `waiting` and then `conflicted`. Send side members by themselves. ([Details](resent-ladder-keeps-a-beaten-side-member.md))
 - While a member of d8508d99 leads upgraded ones, a call that is repeated with a further parent leaves them with different records. If that parent is then abandoned, the old leader keeps the ladder for good, and pays its top rung. ([Details](upgraded-followers-join-an-old-leaders-records.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
@@ -34,7 +35,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - `ferro-status` hides the builders' refusal of a close's child once Core Lightning has sent both again. ([Details](plugin-status-hides-a-pinned-child.md))
 - The Electrum server's `/health?private` is 200 while its account's quota is full. ([Details](private-health-ignores-its-accounts-quota.md))
 - If a package is armed and also submitted around a loss, it may not supersede a cheaper one after the restore, so both stay saved. Abandon the cheaper. ([Details](repeat-outlasts-its-first-calls-end.md))
-- A ladder that is sent again with a bump of one of its side members keeps both, and so is `waiting` for good, and `conflicted` once the bump confirms. Send the bump by itself first. ([Details](resent-ladder-keeps-a-beaten-side-member.md))
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
 - Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
 - `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
@@ -369,6 +369,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
+| [resent-ladder-keeps-a-beaten-side-member](resent-ladder-keeps-a-beaten-side-member.md) | 1 | broken promise | **open** |
 | [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | fixed |
 | [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | fixed |
 | [restore-publishes-a-revoked-state](restore-publishes-a-revoked-state.md) | 1 | broken promise | fixed |
@@ -540,7 +541,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [reorganization-of-full-blocks-hides-the-rival](reorganization-of-full-blocks-hides-the-rival.md) | 2 | wrong answer | fixed |
 | [repeat-outlasts-its-first-calls-end](repeat-outlasts-its-first-calls-end.md) | 2 | wrong answer | **open** |
 | [repeat-revives-a-superseded-ladder](repeat-revives-a-superseded-ladder.md) | 2 | wrong answer | fixed |
-| [resent-ladder-keeps-a-beaten-side-member](resent-ladder-keeps-a-beaten-side-member.md) | 2 | wrong answer | **open** |
 | [restart-hides-a-broadcast-from-its-history](restart-hides-a-broadcast-from-its-history.md) | 2 | wrong answer | fixed |
 | [restart-shortens-a-ladders-hold](restart-shortens-a-ladders-hold.md) | 2 | wrong answer | fixed |
 | [restarted-builder-prices-an-empty-pool](restarted-builder-prices-an-empty-pool.md) | 2 | wrong answer | fixed |
