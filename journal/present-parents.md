@@ -30,6 +30,8 @@ The row keeps no transaction that spends its `funding`, which is the partner's t
 
 Our first version lost the kept parent at a repeat: the pool no longer had it, so the repeat awaited it, and the row slept.
 
+The first version also [charged a full quota for the copies](bugs/kept-ancestors-refuse-a-slots-next-state.md), which refused honest states. They are now left out where room is short, and [such a record can still sleep](bugs/arming-without-room-for-its-ancestors-sleeps.md).
+
 ## Cost
 
 By reasoning, one dry run for each absent parent when a row is checked, and up to a cluster's bytes in a row with an unconfirmed fee coin.

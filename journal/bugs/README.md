@@ -8,10 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-832 of 932 are fixed, and 10 are physical limits.
+834 of 933 are fixed, and 10 are physical limits.
 
 ## Open
 
+- At a full armed quota, or a half-full one if they are over 2 KiB, a record keeps no copy of its fee coin's pooled ancestors, and does not fire once those are evicted. Submit an unconfirmed fee coin's transaction to the same node. ([Details](arming-without-room-for-its-ancestors-sleeps.md))
 - If a gateway is cut off with one member and gets "No route to host" for the others, that member outbids a wallet's committed bump with the ladder that it has ended. ([Details](no-route-passes-for-a-stopped-group.md))
 - A ladder that is sent again gets back a side member that has been replaced, which can publish that payment, or leave the ladder `waiting` and then `conflicted`. Send side members by themselves. ([Details](resent-ladder-keeps-a-beaten-side-member.md))
 - While a member of d8508d99 leads upgraded ones, a call that is repeated with a further parent leaves them with different records. If that parent is then abandoned, the old leader keeps the ladder for good, and pays its top rung. ([Details](upgraded-followers-join-an-old-leaders-records.md))
@@ -21,6 +22,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A builder can have an honest relay shut out by its peers for ten minutes, with one invalid block. A peer that has the relay in `peers.addnode` takes it back. ([Details](oversized-transaction-shuts-out-a-relay.md))
 - A builder that signs many rival blocks with huge outlines can take 66 MB of a node's memory for each link that shows one. ([Details](rival-outlines-exhaust-memory.md))
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
+- An account's confirmed records are charged for up to 32 KiB of confirmed ancestors each, which it never sent, so its rescues can be refused for 144 blocks with nothing open. Abandoning confirmed records makes room. ([Details](confirmed-ancestors-shut-out-an-accounts-rescues.md))
 - The dashboard shows a parent's own feerate, although a later child pays for it. ([Details](dashboard-calls-a-bumped-payment-cheap.md))
 - The dashboard's search denies armed records, and newer packages once you have paged back. ([Details](dashboard-denies-a-saved-package.md))
 - The dashboard overstates what a group with `copies = 3`, or with every member down, can still do. ([Details](dashboard-overstates-a-group.md))
@@ -50,7 +52,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
 - While a group's leader lacks a block that its gateway has shown, every `submitladder` gets -20, but the gateway's `/health` is 200. The members still send the ladder to the builders, so repeat the call. ([Details](gateway-is-healthy-while-its-leader-is-behind.md))
 - While a group cannot commit, Core Lightning's close gets no child. ([Details](group-in-doubt-leaves-a-close-without-a-child.md))
-- An armed record is charged for a copy of its fee coin's pooled ancestors, even once they have confirmed, so a slot's next state of the same size can get `storage-failed`. Use a confirmed fee coin, or first submit that coin's transaction to the same node. ([Details](kept-ancestors-refuse-a-slots-next-state.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
@@ -72,7 +73,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
 - If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
 - With `--config` or `--dir`, a command ignores `--auth` and acts as the operator. To act for an account, name the server by `--url`. ([Details](command-ignores-its-auth.md))
-- An account's confirmed records are charged for up to 32 KiB of confirmed ancestors each, which it never sent, so its rescues can be refused for 144 blocks with nothing open. Abandoning confirmed records makes room. ([Details](confirmed-ancestors-shut-out-an-accounts-rescues.md))
 - The dashboard cuts off long labels, names no account, and can put a search's result off the screen. ([Details](dashboard-hides-what-it-found.md))
 - `listatrisk` can give a `feerate` of null. ([Details](dormant-record-is-listed-without-a-feerate.md))
 - Electrum's `testmempoolaccept` can allow two transactions that meet only in the pool, and exclude each other. ([Details](dry-run-judges-relatives-apart.md))
@@ -85,7 +85,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
-- An armed record can send an abandoned payment that it spends from, if that was saved only after the arming or is a further ancestor. Abandon the armed record too. ([Details](armed-record-sends-an-abandoned-parent.md))
 - An accounts' file that changes several times a second is not applied until it rests. ([Details](busy-accounts-file-is-never-applied.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
@@ -314,6 +313,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [accounts-bid-for-one-commitment](accounts-bid-for-one-commitment.md) | 1 | broken promise | fixed |
 | [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | fixed |
 | [armed-ladders-bid-against-each-other](armed-ladders-bid-against-each-other.md) | 1 | broken promise | fixed |
+| [arming-without-room-for-its-ancestors-sleeps](arming-without-room-for-its-ancestors-sleeps.md) | 1 | broken promise | **open** |
 | [backfilling-node-blinds-a-lightning-node](backfilling-node-blinds-a-lightning-node.md) | 1 | broken promise | fixed |
 | [batch-of-ladders-pays-twice-for-one-rival](batch-of-ladders-pays-twice-for-one-rival.md) | 1 | broken promise | fixed |
 | [batchs-bump-misses-its-own-arming](batchs-bump-misses-its-own-arming.md) | 1 | broken promise | fixed |
@@ -443,6 +443,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [child-of-a-just-evicted-parent-is-refused](child-of-a-just-evicted-parent-is-refused.md) | 2 | wrong answer | fixed |
 | [child-overtakes-its-parent-in-a-batch](child-overtakes-its-parent-in-a-batch.md) | 2 | wrong answer | fixed |
 | [child-saved-again-keeps-its-parent-beaten](child-saved-again-keeps-its-parent-beaten.md) | 2 | wrong answer, broken promise | fixed |
+| [confirmed-ancestors-shut-out-an-accounts-rescues](confirmed-ancestors-shut-out-an-accounts-rescues.md) | 2 | wrong answer | **open** |
 | [confirmed-event-names-the-wrong-rung](confirmed-event-names-the-wrong-rung.md) | 2 | wrong answer | fixed |
 | [confirmed-ladder-cannot-be-armed-again](confirmed-ladder-cannot-be-armed-again.md) | 2 | wrong answer | fixed |
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
@@ -668,7 +669,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [junk-starves-a-link-off-the-routes](junk-starves-a-link-off-the-routes.md) | 2 | broken promise | fixed |
 | [junked-rescues-never-pass-a-full-builder](junked-rescues-never-pass-a-full-builder.md) | 2 | broken promise | fixed |
 | [justice-waits-for-the-burial-of-other-channels](justice-waits-for-the-burial-of-other-channels.md) | 2 | broken promise | fixed |
-| [kept-ancestors-refuse-a-slots-next-state](kept-ancestors-refuse-a-slots-next-state.md) | 2 | broken promise | **open** |
+| [kept-ancestors-refuse-a-slots-next-state](kept-ancestors-refuse-a-slots-next-state.md) | 2 | broken promise | fixed |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
 | [ladder-waits-for-one-that-no-builder-holds](ladder-waits-for-one-that-no-builder-holds.md) | 2 | broken promise | fixed |
 | [large-parcel-stops-at-a-refusing-builder](large-parcel-stops-at-a-refusing-builder.md) | 2 | broken promise | fixed |
@@ -793,7 +794,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [cheaper-bump-passes-after-a-reorganization](cheaper-bump-passes-after-a-reorganization.md) | 3 | wrong answer | fixed |
 | [clock-orders-two-armings](clock-orders-two-armings.md) | 3 | wrong answer | fixed |
 | [command-ignores-its-auth](command-ignores-its-auth.md) | 3 | wrong answer | **open** |
-| [confirmed-ancestors-shut-out-an-accounts-rescues](confirmed-ancestors-shut-out-an-accounts-rescues.md) | 3 | wrong answer | **open** |
 | [conflict-of-a-distant-ancestor-goes-unseen](conflict-of-a-distant-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-large-ancestor-goes-unseen](conflict-of-a-large-ancestor-goes-unseen.md) | 3 | wrong answer | fixed |
 | [conflict-of-a-pruned-parent-goes-unseen](conflict-of-a-pruned-parent-goes-unseen.md) | 3 | wrong answer | fixed |
@@ -888,7 +888,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [account-cannot-pay-for-144-blocks-after-its-bumps](account-cannot-pay-for-144-blocks-after-its-bumps.md) | 3 | broken promise | fixed |
 | [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
-| [armed-record-sends-an-abandoned-parent](armed-record-sends-an-abandoned-parent.md) | 3 | broken promise | **open** |
+| [armed-record-sends-an-abandoned-parent](armed-record-sends-an-abandoned-parent.md) | 3 | broken promise | fixed |
 | [arming-passes-a-void-one-in-its-batch](arming-passes-a-void-one-in-its-batch.md) | 3 | broken promise | fixed |
 | [backup-from-before-the-upgrade-revives-a-fired-ladder](backup-from-before-the-upgrade-revives-a-fired-ladder.md) | 3 | broken promise | fixed |
 | [bad-sector-costs-every-slot](bad-sector-costs-every-slot.md) | 3 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # armed-record-sends-an-abandoned-parent
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of [the cure for evicted fee coins](../present-parents.md)
 - **Cases:** `an_armed_record_brings_back_no_abandoned_payment`
-- **Tests:** none
-
-## Known issue
-
-An armed record can send an abandoned payment that it spends from, if that was saved only after the arming or is a further ancestor. Abandon the armed record too.
+- **Tests:** `an_armed_record_brings_back_no_abandoned_payment`
 
 ## How it showed
 
@@ -21,6 +17,10 @@ It breaks the promise that what was abandoned stays ended. It is a regression: d
 
 `leave_out_parents` in `saved/src/watch/armed.rs` runs only at the arming, and only for direct parents. `Parents::of` takes the row's copy without asking whether its owner has ended it since.
 
-## What would fix it
+## Fix
 
-To pass over a copy that its owner has abandoned, or to say in the manual that an armed record keeps its ancestors. Neither was tried.
+A row passes over a copy that its owner has abandoned.
+
+## Cost
+
+The record then lacks that parent, and stays armed.

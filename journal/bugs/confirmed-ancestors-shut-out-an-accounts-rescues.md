@@ -1,7 +1,7 @@
 # confirmed-ancestors-shut-out-an-accounts-rescues
 
 - **State:** open
-- **Rank:** 3
+- **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of honest use after [accounts were charged](../charges.md)
 - **Cases:** `an_account_whose_closes_have_all_confirmed_can_send_a_rescue`

@@ -1,15 +1,11 @@
 # kept-ancestors-refuse-a-slots-next-state
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of honest use after [the cure for evicted fee coins](../present-parents.md)
 - **Cases:** `an_accounts_next_states_are_taken_although_their_fee_coins_are_unconfirmed`, `a_full_node_takes_a_next_state_whose_fee_coin_is_unconfirmed`
-- **Tests:** none
-
-## Known issue
-
-An armed record is charged for a copy of its fee coin's pooled ancestors, even once they have confirmed, so a slot's next state of the same size can get `storage-failed`. Use a confirmed fee coin, or first submit that coin's transaction to the same node.
+- **Tests:** `an_accounts_next_states_are_taken_although_their_fee_coins_are_unconfirmed`, `a_full_node_takes_a_next_state_whose_fee_coin_is_unconfirmed`
 
 ## How it showed
 
@@ -23,6 +19,10 @@ It breaks the promise that a full quota still takes a slot's next state. It is a
 
 `Arming::vet` in `saved/src/watch/armed.rs` copies the pooled ancestors into each row, and `disk_bytes` counts them. `exceeded_by` in `watch/draft.rs` compares that size with the earlier state's. Nothing drops a copy that has confirmed.
 
-## What would fix it
+## Fix
 
-To arm a record without its ancestors if it fits only so, and to drop those that are buried. That was not tried.
+A record that fits only without its ancestors is armed without them. Ancestors of over 2 KiB are also left out once half of the account's or the node's quota is in use.
+
+## Cost
+
+Such a record [can sleep after an eviction](arming-without-room-for-its-ancestors-sleeps.md), as every one could before. Copies that have confirmed are still charged until their row ends.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use ferro_chain::Tx;
 use ferro_pool::blockers::Subject;
 
+use super::ancestors::family_among;
 use super::catalog::{Entry, RecordSlot};
 use super::disk::format::Serial;
 use super::limits;
@@ -43,6 +44,17 @@ impl Reconciler {
     }
 }
 
+/// No rung fixes a side member, so a call without one may mean to drop it or to bump it, and gets a record of its own.
+fn leaves_out_a_side_member(call: &Record, earlier: &Record) -> bool {
+    if call.rungs().is_empty() || call.lacks_of(earlier).next().is_none() {
+        return false;
+    }
+    let known = Vec::from_iter(earlier.all_txs().chain(call.all_txs()).cloned());
+    let fixed = call.rungs().iter().flat_map(|rung| family_among(rung.child.txid(), &known));
+    let fixed = BTreeSet::from_iter(fixed.map(|tx| tx.txid()));
+    call.lacks_of(earlier).any(|tx| !fixed.contains(&tx.txid()))
+}
+
 impl Records {
     /// A call's record with the members that only earlier calls of its wish have listed. `None` if it lacks none, or
     /// if they do not fit.
@@ -52,7 +64,9 @@ impl Records {
         let found = self.named(wish.name(), |it| it.may_be_of(&wish) && !it.is_conflicted());
         let mut saved = found.collect::<Result<Vec<_>, _>>()?;
         saved.retain(|(slot, it)| {
-            Wish::of(it).as_ref() == Some(&wish) && self.is_repeatable(*slot, it)
+            Wish::of(it).as_ref() == Some(&wish)
+                && self.is_repeatable(*slot, it)
+                && !leaves_out_a_side_member(call, it)
         });
         let is_wanted = |(slot, _): &(RecordSlot, _)| self.catalog[*slot].is_wanted();
         if saved.iter().any(is_wanted) {

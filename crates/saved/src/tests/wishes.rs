@@ -303,3 +303,21 @@ fn a_bump_keeps_what_the_latest_record_of_its_line_has_said() {
     rig.await_rest();
     assert_eq!(rig.memo_of(&last), (Some("new".into()), Some(30)));
 }
+
+#[test]
+fn a_ladder_that_is_sent_again_with_its_side_member_bumped_keeps_only_the_bump() {
+    for mut rig in lone_and_leader() {
+        let parent = spend(&[coin(0)], 1_000).outputs(2).build();
+        let sides = [1_000, 9_000].map(|fee_sat| spend(&[Utxo::of(&parent, 1)], fee_sat).build());
+        let rungs = [2_000, 20_000].map(|fee_sat| spend(&[Utxo::of(&parent, 0)], fee_sat).build());
+        for side in &sides {
+            rig.grant(Sequence::default(), ladder(&[&parent, side], &rungs, 100));
+            rig.await_rest();
+        }
+        let status = rig.status(rungs[0].txid()).unwrap();
+        assert!(
+            status.txids.contains(&sides[1].txid()) && !status.txids.contains(&sides[0].txid())
+        );
+        assert_eq!(status.state, Pooled);
+    }
+}

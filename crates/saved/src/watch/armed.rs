@@ -300,6 +300,11 @@ impl Armed {
         )
     }
 
+    /// For a call's arming, which has no earlier witnesses yet.
+    pub(super) fn leave_out_ancestors(&mut self) {
+        self.twins = Box::default();
+    }
+
     /// Keeps no copy of a parent that `is_saved` apart, so that its wallet can still end it.
     pub(crate) fn leave_out_parents(&mut self, is_saved: impl Fn(Txid) -> bool) {
         let mut ancestors = decoded(&self.twins);

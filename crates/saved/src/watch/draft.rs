@@ -25,6 +25,8 @@ use crate::{
     Ending, ImportOutcome, Reply, SavedSettings, StorageError, Submitter, Timestamp, Usage,
 };
 
+/// A few ordinary payments.
+const SMALL_ANCESTORS_BYTES: u64 = 2 << 10;
 /// About 2 ms of the main loop at each member. An armed record counts as its size in such rows.
 const ROWS_PER_ENTRY: u64 = 2_048;
 const ROW_BYTES: u64 = 128;
@@ -163,6 +165,12 @@ impl<'a> PendingEntry<'a> {
         {
             self.vetting.vet(armed)?;
         }
+        if change.source == Source::Call
+            && quota.is_some_and(|quota| self.lacks_room_for_ancestors(change, quota))
+            && let Some(Step::Add(Stamped(Item::Armed(armed), _), _)) = change.steps.front_mut()
+        {
+            armed.leave_out_ancestors();
+        }
         if let Some(limit) =
             quota.and_then(|quota| self.exceeded_by(change, quota.for_source(change.source)))
         {
@@ -208,6 +216,22 @@ impl<'a> PendingEntry<'a> {
         // Only the last call of an entry may have more.
         self.room = if change.steps.is_empty() { self.room } else { 0 };
         Ok(())
+    }
+
+    /// A wallet has not asked for those copies, so they never have its arming refused, and large ones leave it half
+    /// of each quota.
+    fn lacks_room_for_ancestors(&self, change: &WatchChange, quota: Quota) -> bool {
+        let Some(Item::Armed(armed)) = change.next_item() else { return false };
+        let bytes = armed.ancestors().iter().map(|tx| u64::from(tx.size())).sum::<u64>();
+        let doubled = |used: u64| 2 * (used + armed.disk_bytes());
+        let is_past_half = || {
+            !quota.allows_armed(doubled(self.armed_bytes))
+                || change.caller.1.is_some_and(|own| {
+                    doubled(self.usage_of(armed.owner).armed_bytes) > own.armed_quota_bytes
+                })
+        };
+        bytes > SMALL_ANCESTORS_BYTES && is_past_half()
+            || bytes > 0 && self.exceeded_by(change, quota).is_some()
     }
 
     /// It goes by the index alone, so about one new row in a thousand passes for a repeat.

@@ -37,7 +37,11 @@ impl Parents {
         let absent = arming.missing_parents(cx.pool, &*Reached::of(cx.chain));
         let mut parents = Self::among(absent, reconciler, cx)?;
         let mut ancestors = if parents.missing.is_empty() { Vec::new() } else { armed.ancestors() };
-        ancestors.retain(|tx| cx.chain.confirmed_height(&tx.txid()).is_none());
+        let is_abandoned =
+            |txid| reconciler.records.named(txid, |it| it.abandons(armed.owner)).next().is_some();
+        ancestors.retain(|tx| {
+            cx.chain.confirmed_height(&tx.txid()).is_none() && !is_abandoned(tx.txid())
+        });
         parents.missing.retain(|txid| {
             let family = family_among(*txid, &ancestors);
             let is_present =

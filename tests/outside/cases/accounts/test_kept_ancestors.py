@@ -39,18 +39,41 @@ def an_accounts_next_states_are_taken_although_their_fee_coins_are_unconfirmed(i
     return None
 
 
+def fill_armed_quota(wallet: Client) -> None:
+    fundings = iter(range(10, 200))
+    for pad in 100_000, 10_000, 1_000, 0:
+        for n in fundings:
+            justice = Tx([Tx([coin(n)], 500).out(0)], 1_000, witness_pad=pad)
+            if (answer := said(wallet.armpackage, [justice.hex], point(coin(n)))) != "success":
+                break
+    need(answer.startswith("storage-failed"), "the quota is not full")
+
+
+@reporting_case
+def a_close_that_is_armed_at_a_full_quota_outlasts_its_fee_coins_eviction(is_trigger: bool) -> str | None:
+    """The next state's fee coin is only pooled, and is evicted before the lock ends. In the control the quota has room."""
+    with builder_and_relay("[saved]\narmed_quota_bytes = 1048576\n[pool]\nmax_vbytes = 20000\n", block_vbytes=10_000) as (builder, node):
+        wallet, payment = Client(node, "user:password"), Tx([coin(1), coin(3), coin(4)], 400)
+        succeeds(arm_state(wallet, 0, 1, coin(2)))
+        if is_trigger:
+            fill_armed_quota(wallet)
+        builder.accept(payment), wait(lambda: node.holds(payment), "the payment")
+        commitment = Tx([coin(0)], 302, anchor=True)
+        child = Tx([commitment.anchor, payment.out(0)], 100_000, locktime=3)
+        succeeds(said(wallet.armpackage, hexes([commitment, child]), point(coin(0)), slot="channel-0", sequence=2))
+        [builder.submitpackage([Tx([coin(n)], 20_000 + n, pad=890).hex], 0) for n in range(1_000, 1_030)]
+        wait(lambda: not node.holds(payment), "the payment to be evicted")
+        builder.block(), builder.block(), node.reaches(3)
+        return None if happens(lambda: builder.holds(child), 10) else "its lock has ended, and the builder lacks the close"
+
+
 @reporting_case
 def a_full_node_takes_a_next_state_whose_fee_coin_is_unconfirmed(is_trigger: bool) -> str | None:
     """The next state is no larger than the last. Its fee coin is the change of a payment with three inputs."""
     with builder_and_relay("[saved]\narmed_quota_bytes = 1048576\n") as (builder, node):
-        wallet, payment, fundings = Client(node, "user:password"), Tx([coin(1), coin(3), coin(4)], 1_000), iter(range(10, 200))
+        wallet, payment = Client(node, "user:password"), Tx([coin(1), coin(3), coin(4)], 1_000)
         succeeds(arm_state(wallet, 0, 1, coin(2)))
-        for pad in 100_000, 10_000, 1_000, 0:
-            for n in fundings:
-                justice = Tx([Tx([coin(n)], 500).out(0)], 1_000, witness_pad=pad)
-                if (answer := said(wallet.armpackage, [justice.hex], point(coin(n)))) != "success":
-                    break
-        need(answer.startswith("storage-failed"), "the quota is not full")
+        fill_armed_quota(wallet)
         if is_trigger:
             builder.accept(payment), wait(lambda: node.holds(payment), "the payment")
         else:
