@@ -13,7 +13,7 @@ If a member restarts between its group's loss and its `markcomplete`, the closes
 
 ## How it showed
 
-A group was emptied and restored, and the wallet armed its latest state again, so nothing was held. One member was stopped and started, and `markcomplete` was called on all. The close stayed held past its lock. The manual says that a close is held until its wallet arms it again. A lone node fires it in the same steps.
+A group was emptied and restored, and the wallet armed its latest state again, so nothing was held. One member was stopped and started, and `markcomplete` was called on all. The close stayed held past its lock. The manual says that a close is held until its wallet arms it again. A lone node fires it in the same steps. But an incomplete one that was killed 20 times during its starts held it again too, in one run.
 
 ## Cause
 

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-A group that goes on by `resumegroup` on an old copy of a member's data holds no close. Once the missing member is replaced or given up, a revoked state can fire. Run `--doubt` on the members before you resume.
+A group that goes on by `resumegroup` on an old copy of a member's data can fire a revoked state, once the missing member is replaced or given up. Run `--doubt` on the members before you resume.
 
 ## How it showed
 

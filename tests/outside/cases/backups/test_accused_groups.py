@@ -1,12 +1,13 @@
 """A group whose members' witnesses show a loss holds what may be revoked, and nothing else."""
+import shutil
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-from closes import arm_channel, is_confirmed, state_that_confirms
+from closes import arm_channel, channel_state, is_confirmed, state_that_confirms
 from common import hexes
 from ferro import Tx, coin
-from groups import fee_at, point, role
+from groups import Group, fee_at, point, role
 from harness import Net, Node, happens, need, wait
 from operators import command, gateway_for, is_healthy, start_members, succeed, tried
 from providers import said, succeeds
@@ -102,3 +103,42 @@ def group_that_is_resumed_on_an_old_disk_publishes_no_revoked_state(is_disk_old:
 def empty_third_member_frees_no_revoked_state_of_a_resumed_group(is_disk_old: bool) -> str | None:
     """Nobody calls `markcomplete`. The third member comes back empty, with only its key."""
     return resumed_group(is_disk_old, replaces_third=True)
+
+
+@reporting_case
+def member_that_was_down_fires_no_revoked_state_from_old_disks(was_down: bool) -> str | None:
+    """All three directories are put back. The trigger is that one member has missed state 2. It must then win the election, and a race."""
+    for _ in range(8 if was_down else 2):
+        with Group(delay=0.01) as group:
+            succeeds(arm_channel(group.gateway, 1))
+            absent = group.settled()[1]
+            [member.pause() for member in group.members]
+            [shutil.copytree(member.data, member.dir / "backup") for member in group.members]
+            [member.resume() for member in group.members]
+            if was_down:
+                absent.kill()
+            wait(lambda: arm_channel(group.gateway, 2, lock_height=100) == "success", "state 2")
+            time.sleep(1)
+            [member.roll_back() for member in group.members]
+            group.builder.mine(8)
+            [member.again() for member in group.members]
+            if happens(lambda: group.builder.holds(channel_state(1)[0]), 4):
+                return f"the builder has the revoked state, and the member that was down is the {role(absent)}"
+    return None
+
+
+@reporting_case
+def replaced_member_accuses_no_group_that_has_recovered(is_copy_older: bool) -> str | None:
+    """The key's files were copied before the group's recovery, or in the control after it."""
+    with builder_and_group() as (builder, members, gateway):
+        succeeds(arm_channel(gateway, 1)), time.sleep(1)
+        before = {it: it.read_bytes() for it in members[0].dir.glob("node.key*")}
+        empty_and_restore(members, gateway), mark_complete(*members)
+        succeeds(arm_channel(gateway, 2)), time.sleep(1)
+        kept = before if is_copy_older else {it: it.read_bytes() for it in before}
+        members[0].replace_disk()
+        [path.write_bytes(data) for path, data in kept.items()]
+        members[0].again().reaches(1), time.sleep(5)
+        if state_that_confirms(builder) == 2:
+            return None
+        return f"nothing was lost, but the close did not fire, and the members' /health is {[it.health()[0] for it in members]}"
