@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-834 of 938 are fixed, and 10 are physical limits.
+834 of 940 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -71,6 +71,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - For 12 s after a builder was last short of time, a relay that has no other honest peer, no courier and `gossip.express = false` delivers nothing. Leave the courier or `express` on. ([Details](short-builder-mutes-its-only-relay.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
+- At a full relay, one stranger's burst of large doomed broadcasts can keep another's waiting claim from a builder that has lost it. Give your own Lightning nodes a wallet's password, or the Electrum server's private listener. ([Details](unanswered-pins-take-a-strangers-claim-from-the-builders.md))
 - Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
 - Among tens of thousands of parked calls, a few are never adopted. Repeat each call that got -20. ([Details](unrelated-record-voids-a-parked-close.md))
 - One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again. ([Details](lost-bump-leaves-nothing-offered.md))
@@ -86,6 +87,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A gateway's `--check` passes an account's password, which it cannot use. ([Details](gateways-check-passes-an-accounts-password.md))
 - A group's members can disagree on an account's `fees_sat` until they restart. ([Details](members-disagree-on-fees-paid.md))
 - While any open record has missed its deadline, `FerroAtRisk` cannot fire. ([Details](missed-deadline-silences-the-alert-for-risks.md))
+- An account that has ever used one slot for each 64 bytes of its `armed_quota_bytes` can arm nothing new, not even a justice, and no call makes room. Raise that quota. ([Details](old-slots-shut-out-an-accounts-armings.md))
 - Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
@@ -756,6 +758,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [strangers-close-a-private-handshake](strangers-close-a-private-handshake.md) | 2 | broken promise | **open** |
 | [timed-close-waits-for-a-walk-over-all-channels](timed-close-waits-for-a-walk-over-all-channels.md) | 2 | broken promise | fixed |
 | [tombstones-use-up-the-reserve](tombstones-use-up-the-reserve.md) | 2 | broken promise | fixed |
+| [unanswered-pins-take-a-strangers-claim-from-the-builders](unanswered-pins-take-a-strangers-claim-from-the-builders.md) | 2 | broken promise | **open** |
 | [unborn-anchor-cuts-off-its-wallet](unborn-anchor-cuts-off-its-wallet.md) | 2 | broken promise | **open** |
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
 | [undone-conflict-leaves-a-beaten-remainder](undone-conflict-leaves-a-beaten-remainder.md) | 2 | broken promise | fixed |
@@ -847,6 +850,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [no-receipt-from-two-builders-away](no-receipt-from-two-builders-away.md) | 3 | wrong answer | fixed |
 | [old-disk-and-fast-clock-hide-a-spend](old-disk-and-fast-clock-hide-a-spend.md) | 3 | wrong answer | fixed |
 | [old-reason-stays-under-the-floor](old-reason-stays-under-the-floor.md) | 3 | wrong answer | fixed |
+| [old-slots-shut-out-an-accounts-armings](old-slots-shut-out-an-accounts-armings.md) | 3 | wrong answer | **open** |
 | [part-of-a-waiting-record-is-quoted-too-low](part-of-a-waiting-record-is-quoted-too-low.md) | 3 | wrong answer | fixed |
 | [pool-is-read-from-restarted-nodes](pool-is-read-from-restarted-nodes.md) | 3 | wrong answer | fixed |
 | [pruned-node-says-it-is-whole](pruned-node-says-it-is-whole.md) | 3 | wrong answer | fixed |
