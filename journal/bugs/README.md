@@ -8,10 +8,15 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-834 of 940 are fixed, and 10 are physical limits.
+834 of 948 are fixed, and 10 are physical limits.
 
 ## Open
 
+- If a timed close got its `funding` in a repeat and was then disarmed, one lost block of the disk can bring it back, and it is not held. Give the `funding` in the first call, or end it by `abandonpackage`. ([Details](lost-block-revives-a-close-from-before-its-funding.md))
+- If a justice fires at a stand-in and its channel is disarmed at the other store, clocks decide whether the merge keeps it. Have wallets arm again after a merge. ([Details](merge-drops-a-justice-that-has-fired.md))
+- A merge can drop a justice, and say that it stays, if the other store armed it without `funding`, then with it, and disarmed the channel. Have wallets arm again after a merge. ([Details](merge-drops-a-justice-that-it-says-stays.md))
+- If one store has a close without a slot, and the other has replaced it in a slot, a merge can leave both armed and list no dispute, so the revoked one fires. Abandon it before the merge. ([Details](merge-leaves-a-revoked-state-without-its-slot.md))
+- A merge takes a timed payment or close that has no `funding` and no slot for a justice. So it comes back although one store has abandoned it, and can fire at once. ([Details](merge-sends-an-abandoned-timed-payment.md))
 - At a full armed quota, or a half-full one if they are over 2 KiB, a record keeps no copy of its fee coin's pooled ancestors, and does not fire once those are evicted. Submit an unconfirmed fee coin's transaction to the same node. ([Details](arming-without-room-for-its-ancestors-sleeps.md))
 - If every member's data directory is put back, and one member had missed the latest state, that one can fire a revoked state before the others notice the loss. Run `--doubt` on the members before you start them on old directories. ([Details](lagging-leader-fires-before-the-accusation.md))
 - If a gateway is cut off with one member and gets "No route to host" for the others, that member outbids a wallet's committed bump with the ladder that it has ended. ([Details](no-route-passes-for-a-stopped-group.md))
@@ -43,6 +48,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
 - Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
 - `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
+- While a store is incomplete, a timed record that was superseded still refuses another timed spend of its coin, and cannot be abandoned. Call `markcomplete`. ([Details](superseded-row-refuses-an-arming-while-incomplete.md))
 - After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
 - Among very many records, a slot can refuse its next state for an unrelated payment. ([Details](unrelated-record-freezes-a-slot.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
@@ -62,6 +68,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, unless a gateway sees that the others have stopped. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - If a builder's line begins to lose packets at random while traffic is light, the builder can get only about 400 payments a second for as long as the losses last. ([Details](lossy-line-starves-a-builder-when-traffic-rises.md))
+- If two stores have armed one record and only the backup names its `funding`, a merge can leave it without, so that `abandonarmed` misses it. Arm it again with its `funding`. ([Details](merge-forgets-a-records-funding.md))
+- A merge can reopen a payment that both stores have bumped, if the backup's store got the bump twice. It is sent if the bump is abandoned, so abandon both. ([Details](merge-revives-a-payment-that-both-stores-bumped.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
@@ -158,6 +166,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
+| [lost-block-revives-a-close-from-before-its-funding](lost-block-revives-a-close-from-before-its-funding.md) | 1 | lost data | **open** |
+| [merge-drops-a-justice-that-has-fired](merge-drops-a-justice-that-has-fired.md) | 1 | lost data | **open** |
+| [merge-drops-a-justice-that-it-says-stays](merge-drops-a-justice-that-it-says-stays.md) | 1 | lost data | **open** |
+| [merge-leaves-a-revoked-state-without-its-slot](merge-leaves-a-revoked-state-without-its-slot.md) | 1 | lost data | **open** |
+| [merge-sends-an-abandoned-timed-payment](merge-sends-an-abandoned-timed-payment.md) | 1 | lost data | **open** |
 | [new-leader-disarms-a-fired-justice](new-leader-disarms-a-fired-justice.md) | 1 | lost data, wrong answer | fixed |
 | [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | fixed |
 | [old-data-directory-passes-for-complete](old-data-directory-passes-for-complete.md) | 1 | lost data | fixed |
@@ -581,6 +594,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [status-misses-a-newer-armed-record](status-misses-a-newer-armed-record.md) | 2 | wrong answer | fixed |
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | fixed |
 | [superseded-armed-record-comes-back](superseded-armed-record-comes-back.md) | 2 | broken promise, wrong answer | fixed |
+| [superseded-row-refuses-an-arming-while-incomplete](superseded-row-refuses-an-arming-while-incomplete.md) | 2 | wrong answer | **open** |
 | [suspended-builder-counts-as-swamped](suspended-builder-counts-as-swamped.md) | 2 | wrong answer | **open** |
 | [top-rung-lists-a-stale-deadline](top-rung-lists-a-stale-deadline.md) | 2 | wrong answer | fixed |
 | [tower-model-fails-a-seed](tower-model-fails-a-seed.md) | 2 | wrong answer | fixed |
@@ -704,6 +718,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lossy-line-starves-a-builder-when-traffic-rises](lossy-line-starves-a-builder-when-traffic-rises.md) | 2 | broken promise | **open** |
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
+| [merge-forgets-a-records-funding](merge-forgets-a-records-funding.md) | 2 | broken promise | **open** |
+| [merge-revives-a-payment-that-both-stores-bumped](merge-revives-a-payment-that-both-stores-bumped.md) | 2 | broken promise | **open** |
 | [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |

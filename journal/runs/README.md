@@ -44,3 +44,4 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [The ladders' new rules](ladder-rules.md) | Directed cases against goals, side members, the fee cap and the strangers' quota |
 | [The feed and retries](feed-and-retries.md) | Directed cases and new seeds against the feed, retries, herds and early offers |
 | [Changed checks of repeats and groups](changed-checks-wishes-and-groups.md) | Whether each is as strict as before |
+| [Changed checks of merges, damage and firings](changed-checks-stores.md) | Whether each is as strict as before |
