@@ -7,7 +7,7 @@ A model's review of the differences from d8508d99. It had written none of them.
 | `a_successor_that_lacks_any_blocks_refuses…`, `the_next_state_is_refused_once_its_wallet…` | The next state is refused after an abandonment too. | Stricter. |
 | `the_next_state_is_taken_until_the_old_one_is_due` | The refusal has another name. | As strict. |
 | `backups_of_any_moments_in_any_order_leave_the_latest_state`, `twins_offer_the_same` | They release held closes after a restore. | As strict: a release could only let a lower state out. |
-| `a_node_that_may_have_lost_a_later_state_waits_for_its_operator` | It is replaced by a test that a plain `markcomplete` releases nothing. | Stricter, by its description. The new test was not read. |
+| `a_node_that_may_have_lost_a_later_state_waits_for_its_operator` | It is replaced by a test that a plain `markcomplete` releases nothing. | Stricter: it also holds after a restart. |
 | `a_lower_sequence_is_refused_after_a_restart…` | It calls `markcomplete` after the refusal that it checks. | As strict. |
 | `a_restore_publishes_no_revoked_state` | Its control releases the latest state. | As strict. |
 | `group_that_returns_to_its_stand_in…` | It follows the new steps, and demands that the stand-in first refuses. | As strict for an operator who runs `--doubt`. Without that step nothing is promised. |
