@@ -16,3 +16,4 @@ This is a model's review, made apart from the changes, of 7130bce1 against d8508
 | `a_firing_that_cannot_be_read_at_first_still_ends_with_its_row` | The member has the leader's clock | The same assertions. `a_sole_survivor_keeps_only_the_justice…` has the clocks that differ. |
 | The rig's `drain_outputs` | It gets the rig's time | No assertion changed |
 | The store's tests of damage, failures, salvage, shortages and unstamped logs | New arguments | No assertion changed |
+| `places_in` in `disks/test_methods.py` | It parses ticks, and skips only those that fill room | As strict: every value and deletion is still damaged, and now ticks and twins too. Ticks count towards its guard against too few records, which is looser by that. |
