@@ -13,7 +13,7 @@ At a full relay, one stranger's burst of large doomed broadcasts can keep anothe
 
 ## How it showed
 
-A stranger's claim waited at a full relay, and the builder held it. Another stranger sent 126 pins, of 40 MB in all, in two seconds. The builder took none. Twelve seconds later the claim's status fell to `asked: false`. The builder was restarted, and did not get the claim within 20 s. Without the pins it had it within a second.
+A stranger's claim waited at a full relay, and the builder held it. Another stranger sent 126 pins, of 40 MB in all, in two seconds. The builder took none. Twelve seconds later the claim's status fell to `asked: false`. The builder was restarted, and did not get the claim within 20 s. Without the pins it had it within a second. The case failed in three runs of five, on busy cores.
 
 If the pins all spend one coin, they come slowly enough to be refused, and the claim stays. A restart of the relay then had the same effect, for at least 45 s.
 
