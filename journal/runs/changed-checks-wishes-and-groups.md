@@ -21,3 +21,16 @@ A model's review of the checks that changed after d8508d99 with [wishes](../wish
 | `restore_beside_an_old_member` | The restore must be refused, stop nobody, and succeed after the upgrade. | As strict about the old member. It follows the changelog. |
 | `test_incomplete_group.py` | The control calls `markcomplete`. | Trigger and assertion unchanged. |
 | `test_levels.py`, new | The gateway gets 5 s to name an old member, and must also give a read. | Sound. |
+
+## Runs with the changed judges
+
+They ran on a debug build of 1033c70c, on three busy cores.
+
+| Run | Faults | Calls | Outcome |
+|---|--:|--:|---|
+| The promise check, `group`, seed 7101 | 27 | 14,894 acknowledged | Only [the known wait at a deadline](../bugs/leaderless-group-waits-at-its-deadline.md), once. |
+| History 7102, one round | 23 | 1,060 | "The last event gives the state" failed three times. |
+| History 7103, one round, with the options that strain deadlines | 14 | 735 | All held. |
+| History 7104, two rounds | 29 | 2,111 | The same check failed three times, and that of delivery once. |
+
+Those failures are the checker's. It takes the event `at-risk` for a state, and that check holds on the same records without that event and `missed-deadline`. The payment that was not delivered had two unconfirmed ancestors of version 3 after a reorganization, so the builders rightly refused it.
