@@ -115,7 +115,10 @@ pub fn print(text: &str) -> io::Result<()> {
 
 pub fn is_not_running(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(NetworkError::NotRunning(_)))
-        || matches!(error.downcast_ref(), Some(CallError::NotConnected(_)))
+        || matches!(
+            error.downcast_ref(),
+            Some(CallError::NotConnected(_) | CallError::PortClosed(_))
+        )
 }
 
 impl TypedValueParser for MethodName {

@@ -553,9 +553,10 @@ impl Saved {
         self.reconciler.incomplete
     }
 
-    /// Sets the mark of a member whose whole group has lost entries. Any of its records may be out of date.
+    /// Sets the mark of a member whose whole group has lost entries. Its closes are held. Its ladders climb, which can
+    /// only cost a fee.
     pub fn accuse(&mut self, loss: Loss) {
-        let mark = self.reconciler.incomplete.insert(Incomplete { loss, position: u64::MAX });
+        let mark = self.reconciler.incomplete.insert(Incomplete { loss, position: 0 });
         tracing::error!("{mark}");
         self.watcher.doubt();
     }

@@ -53,9 +53,9 @@ pub(crate) async fn follow(witness: Arc<Witness>, node: usize) {
         let absence = &witness.nodes[node].absent_us;
         let hash = match answer {
             Ok(hash) => hash,
-            Err(CallError::NotConnected(_) | CallError::Unreachable(_))
-                if port_is_closed(&witness.nodes[node].address).await =>
-            {
+            Err(
+                CallError::NotConnected(_) | CallError::PortClosed(_) | CallError::Unreachable(_),
+            ) if port_is_closed(&witness.nodes[node].address).await => {
                 *lock(absence) = Some(at_us);
                 continue;
             }

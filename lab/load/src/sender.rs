@@ -134,7 +134,10 @@ pub(super) async fn call(
             (read_error(&error, is_retry), serde_json::value::to_raw_value(&error).ok())
         }
         Err(
-            error @ (CallError::NotConnected(_) | CallError::Unreachable(_) | CallError::TimedOut),
+            error @ (CallError::NotConnected(_)
+            | CallError::PortClosed(_)
+            | CallError::Unreachable(_)
+            | CallError::TimedOut),
         ) => (Answer::None(error.to_string()), None),
         Err(error) => (Answer::Nonsense(error.to_string()), None),
     }

@@ -33,6 +33,9 @@ pub enum CallError {
     /// The connection could not be made, so the call was not sent.
     #[error("the node cannot be reached: {0}")]
     NotConnected(String),
+    /// The same, because its machine has said that nothing listens on that port.
+    #[error("the node cannot be reached: {0}")]
+    PortClosed(String),
     /// The connection broke. The call may or may not have taken effect.
     #[error("the node cannot be reached: {0}")]
     Unreachable(String),
@@ -67,7 +70,7 @@ impl CallError {
         match self {
             // A proxy answers 502, 503 or 504 for a request that it may have passed on.
             Self::Http(status, _) => !status.is_server_error(),
-            _ => matches!(self, Self::NotConnected(_) | Self::Tls(_)),
+            _ => matches!(self, Self::NotConnected(_) | Self::PortClosed(_) | Self::Tls(_)),
         }
     }
 
@@ -76,6 +79,7 @@ impl CallError {
         matches!(
             self,
             Self::NotConnected(_)
+                | Self::PortClosed(_)
                 | Self::Unreachable(_)
                 | Self::Rpc(RpcError { code: RpcError::WARMING_UP, .. })
         )

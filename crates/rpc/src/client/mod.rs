@@ -278,6 +278,12 @@ impl Client {
             match cause.downcast_ref::<rustls::Error>() {
                 _ if !error.is_connect() => CallError::Unreachable(cause.to_string()),
                 Some(refusal) => CallError::Tls(tls::explain(refusal)),
+                None if cause
+                    .downcast_ref::<io::Error>()
+                    .is_some_and(|it| it.kind() == io::ErrorKind::ConnectionRefused) =>
+                {
+                    CallError::PortClosed(cause.to_string())
+                }
                 None => CallError::NotConnected(cause.to_string()),
             }
         })

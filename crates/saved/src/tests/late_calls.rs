@@ -152,7 +152,8 @@ impl World {
             let is_open = made.act.is_open_on(node);
             // A child has the parent that any call has given it.
             let whole = made.act.with_parent();
-            let may_be_whole = self.made.iter().any(|other| other.act == whole);
+            let may_be_whole = matches!(made.act, Act::Lone(_))
+                && self.made.iter().any(|other| other.act == whole);
             let may_end = |later: &Made| {
                 (later.act.ends(made.act) || may_be_whole && later.act == Act::AbandonParent)
                     && !self.must_repeat(later.act, at)

@@ -125,7 +125,7 @@ async fn call(stage: &Stage, server: Server, requests: &[(u32, Vec<Ask>)]) -> Ve
     let calls: Vec<_> = calls.collect();
     let sent_us = unix_us();
     let mut replies = match client.batch(calls).await {
-        Err(CallError::NotConnected(_)) => return Vec::new(),
+        Err(CallError::NotConnected(_) | CallError::PortClosed(_)) => return Vec::new(),
         replies => replies.map(Vec::into_iter),
     };
     let answered_us = unix_us();

@@ -85,7 +85,7 @@ impl<'a> Poller<'a> {
 /// For a builder on another machine: its port is closed, or it has not caught up after a restart.
 fn shows_death(error: &CallError) -> bool {
     match error {
-        CallError::NotConnected(cause) => cause.contains("refused"),
+        CallError::PortClosed(_) => true,
         CallError::Rpc(error) => error.code == RpcError::WARMING_UP,
         _ => false,
     }

@@ -96,6 +96,12 @@ fn save(
         let ending = Ending::by(body.record.kind());
         // A block template must never rest on another node's word.
         body.record.is_verified &= is_own || !cx.is_builder;
+        // A leader lists a narrower copy that the entry joins. One of d8508d99 joins none, and its members must agree.
+        copies.retain(|(slot, copy)| {
+            let own = &reconciler.records.catalog[*slot];
+            let is_earlier = own.is_wanted() && own.serial.index().is_some_and(|it| it < index);
+            !is_earlier || ends.contains(&own.serial) || copy.identity() == body.record.identity()
+        });
         if let Some(twin) = added.iter().find(|(_, other)| other.is_same(&body.record)) {
             copies = vec![twin.clone()];
         }
