@@ -168,13 +168,16 @@ def every_change_outlasts_each_failed_read():
 
 
 def places_in(segment):
-    """A byte in the middle of each value, and of each deletion's key. An entry has a head of 32 bytes, and a change a key and a length."""
+    """A byte in the middle of each value, and of each deletion's key and tick. An entry has a head of 32 bytes, and a change a key and a length.
+    A tick of 0 only fills room."""
     entry = 32
     while size := struct.unpack_from("<I", segment, entry)[0]:
         at, end = entry + 32, entry + 32 + size
         while at < end:
-            length = struct.unpack_from("<I", segment, at + 8)[0] % 0xFFFF_FFFF
-            yield at + 12 + length // 2 if length else at
+            key, length = struct.unpack_from("<QI", segment, at)
+            is_filling, length = (key, length) == (0, 0xFFFF_FFFE), length if length < 0xFFFF_FFFE else 0
+            if not is_filling:
+                yield at + 12 + length // 2 if length else at
             at += 12 + length
         entry = end + -end % 32
 
