@@ -1,15 +1,11 @@
 # resent-ladder-keeps-a-beaten-side-member
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of the fixes for repeats
 - **Cases:** `a_ladder_that_is_sent_again_drops_the_side_member_that_it_bumps`, `a_ladder_that_is_sent_again_revives_no_beaten_side_member`
-- **Tests:** none
-
-## Known issue
-
-A ladder that is sent again gets back a side member that has been replaced, which can publish that payment, or leave the ladder `waiting` and then `conflicted`. Send side members by themselves.
+- **Tests:** `a_ladder_that_is_sent_again_with_its_side_member_bumped_keeps_only_the_bump`, `a_ladder_that_is_sent_again_revives_no_beaten_side_member`
 
 ## How it showed
 
@@ -21,3 +17,11 @@ In another form the ladder is superseded, its side member is bumped, and both bu
 ## Cause
 
 `with_all_members` in `saved/src/repeats.rs` adds every member of the wish's earlier record, since [a txid fixes all its ancestors](../wishes.md). A side member is no ancestor of a rung, and the pool has judged only the call's own members. To add only the rungs' ancestors was not tried.
+
+## Fix
+
+A call takes over an earlier record's members only if its rungs descend from all those that it lacks. One that leaves out a side member gets a record of its own, as in d8508d99.
+
+## Cost
+
+Such a call is no repeat, so it can end what was saved since the first.

@@ -1,15 +1,11 @@
 # restored-group-climbs-no-ladder
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of the manual's recovery of a group, as printed
 - **Cases:** `justice_climbs_in_a_restored_group_while_wallets_repeat_their_calls`
-- **Tests:** none
-
-## Known issue
-
-After a group has been emptied or put back on old disks, no ladder outbids a rival until `markcomplete` has been called on the members. That holds for a restored justice too, and for one that its wallet has armed since.
+- **Tests:** `justice_climbs_in_a_restored_group_while_wallets_repeat_their_calls`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ A lone node climbs in the same steps, and so does a group of d8508d99. So this c
 ## Cause
 
 By the code: `Saved::accuse` in `saved/src/lib.rs` sets the mark with the position `u64::MAX`, so the reconciler doubts every ladder, however late it was saved. A lone node's mark has the position of its loss.
+
+## Fix
+
+An accusation holds closes, and doubts no ladder.
+
+## Cost
+
+After a rollback of every member, an old ladder can outbid its wallet's lost bump, as in d8508d99. That costs only a fee that the wallet has signed.

@@ -1,15 +1,11 @@
 # upgraded-followers-join-an-old-leaders-records
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of an upgrade from d8508d99
 - **Cases:** `members_agree_on_a_repeat_that_an_old_leader_has_logged`
-- **Tests:** none
-
-## Known issue
-
-While a member of d8508d99 leads upgraded ones, a call that is repeated with a further parent leaves them with different records. If that parent is then abandoned, the old leader keeps the ladder for good, and pays its top rung.
+- **Tests:** `a_child_that_comes_again_without_its_remembered_parent_is_a_repeat`
 
 ## How it showed
 
@@ -20,3 +16,11 @@ The wallet then abandons the ladder at 1,000 sat, which succeeds. Three blocks l
 
 Read, and the control agrees. The old leader logs two records. An upgraded member finds the copies of an entry by `is_same` in `saved/src/wish.rs`, and so puts the second in the place of the first. Entries end records by the leader's serials, so no later leader names the one that only the old member has kept.
 A new leader lists the narrower copy in the entry's `ends`. To join records of the log only then was not tried.
+
+## Fix
+
+A member joins an open record of the log with an entry's wider one only if the leader has listed it as ended. So all members do what their leader did, whatever its release. The case needs d8508d99, so CI only checks that a new leader's members still join.
+
+## Cost
+
+Under a leader of d8508d99 such a repeat leaves two records, as it did.

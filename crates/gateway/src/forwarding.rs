@@ -67,11 +67,13 @@ fn source_for(member: usize, view: &View) -> Option<(usize, u64)> {
     ahead.max().map(|(.., source)| (source, own.committed))
 }
 
-/// A member that is silent or has no route may be committing beyond a cut, and one whose port is closed is not. A gateway that has
+/// A member that is silent or has no route may be committing beyond a cut, and one that closes its connections is not. A gateway that has
 /// never seen the group at work cannot say what was committed last.
 fn has_stalled(view: &View) -> bool {
+    let is_turned_away =
+        |error: &CallError| error.node_is_down() && !matches!(error, CallError::NotConnected(_));
     let is_idle = |member: &&MemberHealth| {
-        is_leaderless(member) || matches!(member.error, Some(CallError::PortClosed(_)))
+        is_leaderless(member) || member.error.as_ref().is_some_and(is_turned_away)
     };
     view.has_known_leader()
         && view.leader.is_none()

@@ -172,22 +172,18 @@ impl Shown {
 
 impl Held {
     /// Whether it can climb, and where it stands if it waits.
-    fn waiting_place(&self, now: Moment) -> (bool, Place) {
+    fn waiting_place(&self) -> (bool, Place) {
         let Shown { record, rung, txs, .. } = &self.shown;
         let owner = (!txs.is_empty()).then_some(record.submitter);
-        let place = Place {
-            owner,
-            is_doubted: self.is_doubted(now < self.new_until),
-            bytes: size_bytes(record) as u32,
-        };
+        let place =
+            Place { owner, is_doubted: self.is_doubted(), bytes: size_bytes(record) as u32 };
         (owner.is_some() && rung + 1 < record.rung_count(), place)
     }
 
-    /// Strangers share one owner, so one of them could otherwise push out the others for nothing. A new record proves
-    /// nothing before the builders have answered. A rescue that has been displaced is refused too, but was taken once.
-    fn is_doubted(&self, is_new: bool) -> bool {
-        let is_refused = matches!(self.majority, Majority::Refuses | Majority::HoldsRival);
-        (is_new || is_refused) && !self.was_taken && !self.shown.record.submitter.is_named()
+    /// Strangers share one owner, so one of them could otherwise push out the others for nothing. A record proves
+    /// nothing until some pool has taken it. A rescue that has been displaced is refused too, but was taken once.
+    fn is_doubted(&self) -> bool {
+        !self.was_taken && !self.shown.record.submitter.is_named()
     }
 }
 
@@ -251,7 +247,7 @@ impl Cache {
         let held = self.held.get_mut(&rank.1).filter(|held| held.parcel == Some(parcel))?;
         held.majority = majority;
         held.was_taken |= majority == Majority::Holds;
-        let (record, is_doubted) = (held.shown.record.clone(), held.is_doubted(false));
+        let (record, is_doubted) = (held.shown.record.clone(), held.is_doubted());
         if let Some((can_climb, place)) = &mut held.place {
             let room = if *can_climb { &mut self.climbing } else { &mut self.others };
             room.remove(rank, *place);
@@ -283,7 +279,7 @@ impl Cache {
         let (parcel, majority) =
             old.as_ref().map(|it| (it.parcel, it.majority)).unwrap_or_default();
         let mut held = Held { shown, parcel, majority, was_taken, place: None, new_until };
-        held.place = (!is_unranked).then(|| held.waiting_place(now));
+        held.place = (!is_unranked).then(|| held.waiting_place());
         if let Some((can_climb, place)) = held.place {
             let room = self.room(can_climb);
             room.insert(rank, place);

@@ -80,10 +80,7 @@ fn a_strangers_doomed_pins_take_no_other_strangers_claim_from_the_builders() {
     rig.submit_as_stranger(&[&claim(2_000)]).unwrap();
     courier.carried_after(&mut rig, &[]);
     for pins in junk().chunks(10) {
-        // They all come within one round trip to the builders.
-        let calls = Vec::from_iter(pins.iter().map(|tx| rig.call_as_stranger(&[tx], None)));
-        rig.run_for(Duration::from_millis(500));
-        calls.into_iter().for_each(|call| _ = rig.verdict(call).unwrap());
+        pins.iter().for_each(|tx| _ = rig.submit_as_stranger(&[tx]).unwrap());
         assert!(courier.carried_after(&mut rig, pins).contains(&claim(2_000).txid()));
     }
 }
