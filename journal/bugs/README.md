@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-834 of 949 are fixed, and 10 are physical limits.
+838 of 949 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -19,11 +19,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A merge takes a timed payment or close that has no `funding` and no slot for a justice. So it comes back although one store has abandoned it, and can fire at once. ([Details](merge-sends-an-abandoned-timed-payment.md))
 - At a full armed quota, or a half-full one if they are over 2 KiB, a record keeps no copy of its fee coin's pooled ancestors, and does not fire once those are evicted. Submit an unconfirmed fee coin's transaction to the same node. ([Details](arming-without-room-for-its-ancestors-sleeps.md))
 - If every member's data directory is put back, and one member had missed the latest state, that one can fire a revoked state before the others notice the loss. Run `--doubt` on the members before you start them on old directories. ([Details](lagging-leader-fires-before-the-accusation.md))
-- If a gateway is cut off with one member and gets "No route to host" for the others, that member outbids a wallet's committed bump with the ladder that it has ended. ([Details](no-route-passes-for-a-stopped-group.md))
-- A ladder that is sent again gets back a side member that has been replaced, which can publish that payment, or leave the ladder `waiting` and then `conflicted`. Send side members by themselves. ([Details](resent-ladder-keeps-a-beaten-side-member.md))
-- After a group has been emptied or put back on old disks, no ladder outbids a rival until `markcomplete` has been called on the members. That holds for a restored justice too, and for one that its wallet has armed since. ([Details](restored-group-climbs-no-ladder.md))
 - A group that goes on by `resumegroup` on an old copy of a member's data can fire a revoked state, once the missing member is replaced or given up. Run `--doubt` on the members before you resume. ([Details](resumed-group-ignores-its-witness.md))
-- While a member of d8508d99 leads upgraded ones, a call that is repeated with a further parent leaves them with different records. If that parent is then abandoned, the old leader keeps the ladder for good, and pays its top rung. ([Details](upgraded-followers-join-an-old-leaders-records.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -386,18 +382,18 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
-| [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | **open** |
+| [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
-| [resent-ladder-keeps-a-beaten-side-member](resent-ladder-keeps-a-beaten-side-member.md) | 1 | broken promise | **open** |
+| [resent-ladder-keeps-a-beaten-side-member](resent-ladder-keeps-a-beaten-side-member.md) | 1 | broken promise | fixed |
 | [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | fixed |
 | [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | fixed |
 | [restore-publishes-a-revoked-state](restore-publishes-a-revoked-state.md) | 1 | broken promise | fixed |
 | [restore-revives-a-record-from-before-its-funding](restore-revives-a-record-from-before-its-funding.md) | 1 | broken promise | fixed |
 | [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | fixed |
-| [restored-group-climbs-no-ladder](restored-group-climbs-no-ladder.md) | 1 | broken promise | **open** |
+| [restored-group-climbs-no-ladder](restored-group-climbs-no-ladder.md) | 1 | broken promise | fixed |
 | [resumed-group-ignores-its-witness](resumed-group-ignores-its-witness.md) | 1 | broken promise | **open** |
 | [returning-group-publishes-a-state-revoked-at-its-stand-in](returning-group-publishes-a-state-revoked-at-its-stand-in.md) | 1 | broken promise | fixed |
 | [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
@@ -408,7 +404,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [state-sent-before-its-arming-takes-no-slot](state-sent-before-its-arming-takes-no-slot.md) | 1 | broken promise | fixed |
 | [stuck-payments-shut-out-a-justice](stuck-payments-shut-out-a-justice.md) | 1 | broken promise | fixed |
 | [unrelated-damage-stops-intact-ladders-and-closes](unrelated-damage-stops-intact-ladders-and-closes.md) | 1 | broken promise | fixed |
-| [upgraded-followers-join-an-old-leaders-records](upgraded-followers-join-an-old-leaders-records.md) | 1 | broken promise | **open** |
+| [upgraded-followers-join-an-old-leaders-records](upgraded-followers-join-an-old-leaders-records.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [arming-a-saved-package-ends-a-later-ladder](arming-a-saved-package-ends-a-later-ladder.md) | 2 | lost data | fixed |

@@ -45,3 +45,7 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [The feed and retries](feed-and-retries.md) | Directed cases and new seeds against the feed, retries, herds and early offers |
 | [Changed checks of repeats and groups](changed-checks-wishes-and-groups.md) | Whether each is as strict as before |
 | [Changed checks of merges, damage and firings](changed-checks-stores.md) | Whether each is as strict as before |
+| [Changed checks of accounts and delivery](changed-checks-accounts.md) | Whether each is as strict as before |
+| [Changed checks of slots and the witness](changed-checks-slots.md) | Whether each is as strict as before |
+| [Changed checks of short builders](changed-checks-builders.md) | Whether each is as strict as before |
+| [The cures after d8508d99](after-d8508d99.md) | What the tests before and after them found, and what was not run |
