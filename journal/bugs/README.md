@@ -76,7 +76,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - For 12 s after a builder was last short of time, a relay that has no other honest peer, no courier and `gossip.express = false` delivers nothing. Leave the courier or `express` on. ([Details](short-builder-mutes-its-only-relay.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
-- At a full relay, one stranger's burst of large doomed broadcasts can keep another's waiting claim from a builder that has lost it. Give your own Lightning nodes a wallet's password, or the Electrum server's private listener. ([Details](unanswered-pins-take-a-strangers-claim-from-the-builders.md))
+- At a full relay that has restarted, one stranger's burst of large doomed broadcasts can keep another's waiting claim from a builder that has lost it. Give your own Lightning nodes a wallet's password, or the Electrum server's private listener. ([Details](unanswered-pins-take-a-strangers-claim-from-the-builders.md))
 - Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
 - Among tens of thousands of parked calls, a few are never adopted. Repeat each call that got -20. ([Details](unrelated-record-voids-a-parked-close.md))
 - One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again. ([Details](lost-bump-leaves-nothing-offered.md))

@@ -9,7 +9,7 @@
 
 ## Known issue
 
-At a full relay, one stranger's burst of large doomed broadcasts can keep another's waiting claim from a builder that has lost it. Give your own Lightning nodes a wallet's password, or the Electrum server's private listener.
+At a full relay that has restarted, one stranger's burst of large doomed broadcasts can keep another's waiting claim from a builder that has lost it. Give your own Lightning nodes a wallet's password, or the Electrum server's private listener.
 
 ## How it showed
 
@@ -25,6 +25,10 @@ By the code and the timing: `Held::is_doubted` in `saved/src/cache/mod.rs` doubt
 
 The first form of `a_strangers_doomed_pins_take_no_other_strangers_claim_from_the_builders` failed for this reason, and a8f9b69f changed its timing.
 
-## What would fix it
+## What is fixed
 
-To doubt every stranger's record that no pool has taken, answered or not. That was not tried.
+A stranger's record is now doubted until some pool has taken it, answered or not. That test has its first timing again, and passes. The case passed in its one run.
+
+## Left to try
+
+After a restart no record counts as taken, so by reading the pins still outrank the claim. The case does not restart the relay yet.

@@ -32,11 +32,11 @@ Each had 10 to 25 minutes, and also reviewed the changed checks of its part.
 
 The older acceptance cases passed, 74 of 74, at 1033c70c. The cures of these finds have had no such test themselves.
 
-**What to learn:** half of those finds were a cure that was too eager, or that met another cure. A charge refused honest calls, a doubt stopped ladders, and a wider repeat revived a side member. And [a test that was retimed](changed-checks-accounts.md) to pass had been right to fail.
+**What to learn:** over half of those finds were a cure that was too eager, or that met another cure. A charge refused honest calls, a doubt stopped ladders, and a wider repeat revived a side member. And [a test that was retimed](changed-checks-accounts.md) to pass had been right to fail.
 
 ## A run of CI that was given up
 
-At a8f9b69f the load was 110 to 150, and the run had one share of the scheduler against the compilers' many. Some checks of builders also ran at a real-time priority. Eleven of the program's 353 tests failed, and the run was stopped before the simulator.
+At a8f9b69f the load was 110 to 150, and the run had one share of the scheduler against the compilers' many. Some checks of builders also ran at a real-time priority. Eleven of the program's 352 tests failed, and the run was stopped before the simulator.
 Ten of those were late or timed out. The guide's test got -5 for a payment at height 32, and a confirmed payment's record ends 24 blocks deep. At 1033c70c and a load of 20 to 50, all 353 passed.
 
 That later run failed `twins_offer_the_same`, whose restored closes were now held, and the sweep `every_change_outlasts_damage_to_each_other_record` could not read a commit's new ticks. Both checks were mended.

@@ -106,7 +106,7 @@ impl SavedStore {
     /// `on_damage` runs before any file is changed. If records are found to be lost later, `on_loss` gets their
     /// keys, on the store's thread. The caller must then write each again, or delete it.
     ///
-    /// The records that `is_ending` accepts are kept [twice](twins).
+    /// The records that `is_ending` accepts are kept twice.
     pub fn open_or_salvage(
         path: &Path,
         (marks, is_ending): (&[Record], IsEnding),
