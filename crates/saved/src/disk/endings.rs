@@ -8,8 +8,8 @@ const TERMS_OFFSET: usize = 1 + 8 + 4 + 1;
 const ABANDONMENT: u8 = 3;
 /// In a row, after its version, serial and index. The upper bits are flags.
 const KIND_OFFSET: usize = 1 + 8 + 8;
-/// The tombstones of an armed txid and of a channel.
-const DISARMINGS: [u8; 2] = [4, 5];
+/// The tombstones of an armed txid, of a channel, and of a row's earlier copies.
+const DISARMINGS: [u8; 3] = [4, 5, 10];
 
 /// Whether a stored value says that a wallet has abandoned or disarmed something. If only it were lost, the node would
 /// send what the wallet has since done without. A start asks this of every value, so none is decoded.

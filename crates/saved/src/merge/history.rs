@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ferro_chain::{OutPoint, Tx, Txid};
 
 use crate::memo::{Deadline, Memo};
-use crate::record::{Record, Terms};
+use crate::record::{Record, Terms, is_justice};
 use crate::supersede::Bid;
 use crate::transfer::{Ancestor, Import};
 use crate::watch::WatchChange;
@@ -22,6 +22,8 @@ pub(crate) enum Subject {
     Watch(OutPoint),
     /// Which transaction is to spend a coin.
     Coin(OutPoint),
+    /// Whether a justice's row may return, by the start of its id.
+    Copies(u64),
 }
 
 /// What a call has asked for.
@@ -32,9 +34,9 @@ pub(super) enum Kind {
     Watch,
     Package,
     Ladder,
-    /// An arming that can cost only its fee, whether it has fired or not.
+    /// A [justice](is_justice), which can cost only its fee, whether it has fired or not.
     Guard,
-    /// One that can forfeit its channel.
+    /// Any other arming. It may forfeit its channel, or pay twice.
     Close,
 }
 
@@ -54,6 +56,7 @@ pub(super) struct Call {
     pub owner: Submitter,
     pub kind: Kind,
     pub fate: Fate,
+    pub has_slot: bool,
     /// The last txid of its first rung, by which its wallet knows it, and the start of its top rung's.
     pub name: Option<(Txid, u64)>,
     pub deadline: Option<u32>,
@@ -129,14 +132,20 @@ impl History {
         (stamp, owner): (Timestamp, Submitter),
         (txs, rungs): (&[&Tx], usize),
         trigger: &Trigger<'_>,
-        memo: &Memo,
+        (memo, copies): (&Memo, Subject),
     ) {
+        let place = self.calls.len();
         self.add_wanted(
             Call::new(stamp, owner, Kind::Guard),
             (txs, rungs),
             Some(trigger),
             Some(memo),
         );
+        // The tombstone of a close's copies may stand for its revocation, so no ruling puts that below the close.
+        if self.calls.get(place).is_some_and(|call| call.kind == Kind::Guard) {
+            let (account, call) = (owner.account().unwrap_or(0), place as u32);
+            self.mentions.push(Mention { account, subject: copies, call, spender: 0 });
+        }
     }
 
     fn add_record(&mut self, record: &Record, fate: Fate) {
@@ -185,8 +194,8 @@ impl History {
         let mut spends = BTreeMap::from_iter(spends);
         let funding = trigger.and_then(|trigger| trigger.funding);
         if let Some(Trigger { awaited, .. }) = trigger {
-            let has_slot = memo.is_some_and(|memo| memo.claim.is_some());
-            if has_slot || funding.is_some_and(|funding| spends.contains_key(&funding)) {
+            call.has_slot = memo.is_some_and(|memo| memo.claim.is_some());
+            if !is_justice(txs.iter().copied(), (awaited, funding), memo) {
                 call.kind = Kind::Close;
             }
             // Very many may share a fee coin, and no spend of that ends them.
@@ -243,6 +252,7 @@ impl Call {
             owner,
             kind,
             fate: Fate::Stands,
+            has_slot: false,
             name: None,
             deadline: None,
             bid: None,
@@ -255,6 +265,10 @@ impl Call {
 
     pub fn is_armed(&self) -> bool {
         matches!(self.kind, Kind::Guard | Kind::Close)
+    }
+
+    pub fn is_wanted_close(&self) -> bool {
+        self.kind == Kind::Close && self.is_wanted()
     }
 
     /// Whether both have submitted the same, and this adds no deadline. Its import could only move the other's first

@@ -99,6 +99,10 @@ impl Merge {
         self.each_ruling(|own, other, ruling| {
             let wanted = if other.is_wanted() { other } else { own };
             let contested = wanted.name.map(|(txid, _)| Contested::new(wanted.owner, txid));
+            if ruling == Ruling::Dispute && own.is_wanted_close() && other.is_wanted_close() {
+                // Either may be the revoked one.
+                plan.disputes.extend(own.name.map(|(txid, _)| Contested::new(own.owner, txid)));
+            }
             let is_ended = own.kind == Kind::Ending || other.kind == Kind::Ending;
             match ruling {
                 Ruling::Dispute => plan.disputes.extend(contested),
@@ -146,9 +150,20 @@ impl Merge {
             let is_coin = matches!(ours[0].subject, Subject::Coin(_));
             let unarmed =
                 Vec::from_iter(theirs.iter().filter(|it| !backup.call(it).is_armed()).copied());
+            // But no sequence decides between a close in a slot and one without.
+            let [slotless, slotted] = [false, true].map(|has_slot| {
+                let is_rival = |it: &Call| it.is_wanted_close() && it.has_slot == has_slot;
+                Vec::from_iter(theirs.iter().filter(|it| is_rival(backup.call(it))).copied())
+            });
             for mention in ours {
                 let own = node.call(mention);
-                for their in if is_coin && own.is_armed() { &unarmed[..] } else { theirs } {
+                let closes = match own.has_slot {
+                    _ if !is_coin || !own.is_wanted_close() => &[][..],
+                    true => &slotless,
+                    false => &slotted,
+                };
+                let others = if is_coin && own.is_armed() { &unarmed[..] } else { theirs };
+                for their in others.iter().chain(closes) {
                     let other = backup.call(their);
                     let ruling = match is_coin {
                         true => {

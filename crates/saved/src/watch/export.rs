@@ -6,7 +6,7 @@ use ferro_wire::WireError;
 use super::armed::Armed;
 use super::codec::{Codec, VERSION};
 use super::request::{Step, WatchChange};
-use super::row::{Finding, Item, Key, Removal, Row, Stamped};
+use super::row::{DORMANT, Finding, Item, Key, Removal, Row, Stamped};
 use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, decode, missing};
 use crate::merge::{History, Subject, Trigger};
@@ -113,11 +113,12 @@ impl WatchChange {
                     let rungs = armed.ladder.map_or(0, |(rungs, _)| rungs as usize);
                     let Armed { funding, awaited, memo, .. } = &**armed;
                     let trigger = Trigger { funding: *funding, awaited, blocks: armed.blocks() };
+                    let Removal::Copies(_, id) = armed.copies() else { continue };
                     history.add_armed(
                         call,
                         (&Vec::from_iter(arming.all_txs()), rungs),
                         &trigger,
-                        memo,
+                        (memo, Subject::Copies(id)),
                     );
                     continue;
                 }
@@ -125,6 +126,9 @@ impl WatchChange {
                 Item::Tombstone(Removal::Watch(coin), _) => (Subject::Watch(*coin), true),
                 Item::Tombstone(Removal::Armed(txid), _) => (Subject::Tx(*txid), true),
                 Item::Tombstone(Removal::Channel(funding), _) => (Subject::Channel(*funding), true),
+                Item::Tombstone(Removal::Copies(_, id), _) if *stamp > DORMANT => {
+                    (Subject::Copies(*id), true)
+                }
                 _ => continue,
             };
             history.add_plain(call, subject, is_ending);

@@ -20,6 +20,8 @@ pub(crate) const KEYS: Range<u64> = 1 << 62..1 << 63;
 const MAX_COPIES_BYTES: usize = 256 << 10;
 /// Serials keep up with the clock, so that a disk which is rolled back does not use one twice.
 pub(super) const SERIALS_PER_MS: u64 = 1 << 12;
+/// The stamp of a tombstone that covers nothing yet. It is below every row's.
+pub(super) const DORMANT: Timestamp = Timestamp(0);
 /// In the byte that gives an item's kind, says that a stamp follows the item.
 const HAS_STAMP: u8 = 0x80;
 /// In the same byte, says that an armed record's [`Sightings`] come before that.

@@ -3,16 +3,16 @@
 use super::*;
 use crate::{ArmedQuery, BadClaim, Claim, Memo};
 
-fn state(number: u64) -> Tx {
+pub(super) fn state(number: u64) -> Tx {
     spend(&[coin(0)], 1_000 + number).lock_time(100).build()
 }
 
-fn unnamed(tx: &Tx) -> Arming {
+pub(super) fn unnamed(tx: &Tx) -> Arming {
     Arming { funding: None, ..package(tx) }
 }
 
 impl Rig {
-    fn arm_state(&mut self, arming: Arming, sequence: u64) {
+    pub(super) fn arm_state(&mut self, arming: Arming, sequence: u64) {
         let mut armed = arming.vet(&self.pool, &self.chain).unwrap().unwrap();
         let claim = Some(Claim { slot: "channel".parse().unwrap(), sequence });
         armed.annotate(Memo { claim, ..Memo::default() });

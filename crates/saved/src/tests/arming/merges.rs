@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::former::{state, unnamed};
 use super::*;
 use crate::{Contested, History, Knowledge, LadderSubmission, Merge, MergePlan};
 
@@ -267,5 +268,79 @@ fn no_merges_of_three_stores_lose_a_wish_in_silence() {
                 world.side(node).check(&disputed, false, seed);
             }
         }
+    }
+}
+
+/// A node and another store, with either clock an hour ahead.
+fn pairs() -> [[Side; 2]; 2] {
+    [0, 1].map(|fast| {
+        let mut sides = [2, 4].map(|number| Side::new(number, false));
+        sides[fast].rig.skew = HOUR;
+        sides
+    })
+}
+
+fn contested(tx: &Tx) -> Contested {
+    Contested { account: 0, txid: tx.txid() }
+}
+
+#[test]
+fn an_abandoned_timed_payment_is_disputed_and_stays_ended() {
+    for [mut node, mut other] in pairs() {
+        [&mut node, &mut other].into_iter().for_each(|it| it.rig.arm(unnamed(&close())));
+        node.rig.answer(Request::Abandon(close().txid()));
+        node.rig.finish();
+        assert_eq!(node.merge(&other.backup()).disputes, [contested(&close())].into());
+        assert!(!node.wants(Thing::Close));
+    }
+}
+
+#[test]
+fn the_tombstone_of_a_closes_copies_is_kept_twice() {
+    let mut rig = Side::new(2, false).rig;
+    rig.arm(unnamed(&state(41)));
+    rig.arm(package(&state(41)));
+    rig.change(disarm());
+    let records = rig.disk.records();
+    assert_eq!(records.iter().filter(|(key, bytes)| crate::is_ending(**key, bytes)).count(), 2);
+}
+
+#[test]
+fn a_justice_stays_although_the_other_store_named_its_channel_late_and_disarmed_it() {
+    let justice = justice(2_000).build();
+    for (is_named, is_nodes) in [(false, false), (false, true), (true, false), (true, true)] {
+        for [mut keeper, mut ender] in pairs() {
+            keeper.rig.arm(if is_named { package(&justice) } else { unnamed(&justice) });
+            ender.rig.arm(unnamed(&justice));
+            ender.rig.arm(package(&justice));
+            ender.rig.change(disarm());
+            let (mut node, other) = if is_nodes { (keeper, ender) } else { (ender, keeper) };
+            assert_eq!(node.merge(&other.backup()).kept, [contested(&justice)].into());
+            assert!(node.wants(Thing::Justice));
+        }
+    }
+}
+
+#[test]
+fn no_lift_raises_a_state_without_a_slot_above_the_nodes_later_one() {
+    for [mut node, mut other] in pairs() {
+        other.call(1, Thing::Watch, true);
+        other.rig.arm(unnamed(&state(41)));
+        node.call(2, Thing::Watch, false);
+        [41, 42].into_iter().for_each(|it| node.rig.arm_state(package(&state(it)), it));
+        node.merge(&other.backup());
+        assert!(node.wants(Thing::Watch));
+        assert_eq!([41, 42].map(|it| node.rig.state(&state(it))), [None, Some(Armed)]);
+    }
+}
+
+#[test]
+fn the_nodes_state_without_a_slot_is_disputed_beside_the_backups_later_one() {
+    for [mut node, mut other] in pairs() {
+        node.rig.arm(package(&state(41)));
+        [41, 42].into_iter().for_each(|it| other.rig.arm_state(package(&state(it)), it));
+        let both = [41, 42].map(|it| contested(&state(it)));
+        assert_eq!(node.merge(&other.backup()).disputes, both.into());
+        assert_eq!(node.rig.state(&state(42)), Some(Armed));
     }
 }

@@ -8,12 +8,9 @@ use ferro_pool::blockers::Subject;
 use super::PendingEntry;
 use crate::watch::armed::Armed;
 use crate::watch::request::WatchChange;
-use crate::watch::row::{Item, Removal, Row};
+use crate::watch::row::{DORMANT, Item, Removal, Row};
 use crate::watch::slots::RowSlot;
 use crate::{Ending, StorageError, Timestamp};
-
-/// Below every row's stamp.
-const DORMANT: Timestamp = Timestamp(0);
 
 impl PendingEntry<'_> {
     /// A `new` copy with this stamp is about to take the place of the `old` one.
