@@ -39,4 +39,4 @@ A third store's calls keep their stamps, which may be low. So a store counts as 
 - An import does not remember its source. If a stand-in had calls of its own before its restore, or is merged again without a new restore, its copies can pass for its own. That can keep a disarmed justice or list a needless dispute, and then a clock may decide which. It loses nothing.
 - A firing is no call. If one store fires a record while the other disarms it, their stamps say which came first.
 - A store's own backup, and `importpackage` by itself, go by stamps.
-- Labels are not compared. Nor is the tombstone that a repeat leaves when it adds a slot or a funding, which goes by its stamp.
+- Labels are not compared. Nor are two rival closes without slots, or the tombstone that a repeat leaves when it gives a close a slot or a funding, which goes by its stamp.

@@ -8,15 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-838 of 949 are fixed, and 10 are physical limits.
+842 of 949 are fixed, and 10 are physical limits.
 
 ## Open
 
-- If a timed close got its `funding` in a repeat and was then disarmed, one lost block of the disk can bring it back, and it is not held. Give the `funding` in the first call, or end it by `abandonpackage`. ([Details](lost-block-revives-a-close-from-before-its-funding.md))
 - If a justice fires at a stand-in and its channel is disarmed at the other store, clocks decide whether the merge keeps it. Have wallets arm again after a merge. ([Details](merge-drops-a-justice-that-has-fired.md))
-- A merge can drop a justice, and say that it stays, if the other store armed it without `funding`, then with it, and disarmed the channel. Have wallets arm again after a merge. ([Details](merge-drops-a-justice-that-it-says-stays.md))
-- If one store has a close without a slot, and the other has replaced it in a slot, a merge can leave both armed and list no dispute, so the revoked one fires. Abandon it before the merge. ([Details](merge-leaves-a-revoked-state-without-its-slot.md))
-- A merge takes a timed payment or close that has no `funding` and no slot for a justice. So it comes back although one store has abandoned it, and can fire at once. ([Details](merge-sends-an-abandoned-timed-payment.md))
 - At a full armed quota, or a half-full one if they are over 2 KiB, a record keeps no copy of its fee coin's pooled ancestors, and does not fire once those are evicted. Submit an unconfirmed fee coin's transaction to the same node. ([Details](arming-without-room-for-its-ancestors-sleeps.md))
 - If every member's data directory is put back, and one member had missed the latest state, that one can fire a revoked state before the others notice the loss. Run `--doubt` on the members before you start them on old directories. ([Details](lagging-leader-fires-before-the-accusation.md))
 - A group that goes on by `resumegroup` on an old copy of a member's data can fire a revoked state, once the missing member is replaced or given up. Run `--doubt` on the members before you resume. ([Details](resumed-group-ignores-its-witness.md))
@@ -163,11 +159,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ldk-example-drops-events-after-an-error](ldk-example-drops-events-after-an-error.md) | 1 | lost data | fixed |
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
-| [lost-block-revives-a-close-from-before-its-funding](lost-block-revives-a-close-from-before-its-funding.md) | 1 | lost data | **open** |
+| [lost-block-revives-a-close-from-before-its-funding](lost-block-revives-a-close-from-before-its-funding.md) | 1 | lost data | fixed |
 | [merge-drops-a-justice-that-has-fired](merge-drops-a-justice-that-has-fired.md) | 1 | lost data | **open** |
-| [merge-drops-a-justice-that-it-says-stays](merge-drops-a-justice-that-it-says-stays.md) | 1 | lost data | **open** |
-| [merge-leaves-a-revoked-state-without-its-slot](merge-leaves-a-revoked-state-without-its-slot.md) | 1 | lost data | **open** |
-| [merge-sends-an-abandoned-timed-payment](merge-sends-an-abandoned-timed-payment.md) | 1 | lost data | **open** |
+| [merge-drops-a-justice-that-it-says-stays](merge-drops-a-justice-that-it-says-stays.md) | 1 | lost data | fixed |
+| [merge-leaves-a-revoked-state-without-its-slot](merge-leaves-a-revoked-state-without-its-slot.md) | 1 | lost data | fixed |
+| [merge-sends-an-abandoned-timed-payment](merge-sends-an-abandoned-timed-payment.md) | 1 | lost data | fixed |
 | [new-leader-disarms-a-fired-justice](new-leader-disarms-a-fired-justice.md) | 1 | lost data, wrong answer | fixed |
 | [next-backup-forgets-the-fork](next-backup-forgets-the-fork.md) | 1 | lost data | fixed |
 | [old-data-directory-passes-for-complete](old-data-directory-passes-for-complete.md) | 1 | lost data | fixed |

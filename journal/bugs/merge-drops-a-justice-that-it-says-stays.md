@@ -1,15 +1,11 @@
 # merge-drops-a-justice-that-it-says-stays
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's random histories of two stores
 - **Cases:** `merge_keeps_a_justice_that_the_other_store_gave_its_funding_later`
-- **Tests:** none
-
-## Known issue
-
-A merge can drop a justice, and say that it stays, if the other store armed it without `funding`, then with it, and disarmed the channel. Have wallets arm again after a merge.
+- **Tests:** `a_justice_stays_although_the_other_store_named_its_channel_late_and_disarmed_it`
 
 ## How it showed
 
@@ -18,3 +14,11 @@ A justice stays if neither store had seen the other's call. The merge exited 0 a
 ## Cause
 
 The tombstone of a row's earlier copies (kind 10) is left out by `tell` in `watch/export.rs`. So the channel's tombstone is put below the node's justice, and this one is not.
+
+## Fix
+
+That tombstone is an ending in the history, and is paired with a justice's row. For a close it still goes by its stamp, since it may stand for a revocation. So it can still end a disputed close, which the merge lists.
+
+## Cost
+
+None.

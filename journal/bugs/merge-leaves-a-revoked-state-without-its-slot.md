@@ -1,15 +1,11 @@
 # merge-leaves-a-revoked-state-without-its-slot
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's random histories of two stores
 - **Cases:** `merge_brings_no_revoked_state_that_the_backup_has_without_its_slot`, `merge_ends_or_lists_a_revoked_state_that_the_node_has_without_its_slot`
-- **Tests:** none
-
-## Known issue
-
-If one store has a close without a slot, and the other has replaced it in a slot, a merge can leave both armed and list no dispute, so the revoked one fires. Abandon it before the merge.
+- **Tests:** `no_lift_raises_a_state_without_a_slot_above_the_nodes_later_one`, `the_nodes_state_without_a_slot_is_disputed_beside_the_backups_later_one`
 
 ## How it showed
 
@@ -18,3 +14,11 @@ A lower sequence must not come back in a restore, and a close with a rival is a 
 ## Cause
 
 `each_ruling` in `merge/mod.rs` never compares two armed records that spend one coin. `precedes_slot` in `watch/draft/former.rs` guards only against an imported copy, and goes by its stamp. Keeping one justice lifts all the backup's later calls above the node's, and so above state 42.
+
+## Fix
+
+A close in a slot and a rival without one are paired. If neither store had seen both, the merge lists both as disputes and fails. The backup's goes below the node's, so `precedes_slot` keeps it out if it is the one without a slot.
+
+## Cost
+
+As in any dispute, the node's call stands. If that is the close without a slot, it stays armed and can fire until it is abandoned. Two rival closes that both lack a slot are still not compared.

@@ -1,15 +1,11 @@
 # merge-sends-an-abandoned-timed-payment
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** lost data
 - **Found by:** a model's review of the fixes for merges and damage
 - **Cases:** `merge_sends_no_abandoned_timed_payment`
-- **Tests:** none
-
-## Known issue
-
-A merge takes a timed payment or close that has no `funding` and no slot for a justice. So it comes back although one store has abandoned it, and can fire at once.
+- **Tests:** `an_abandoned_timed_payment_is_disputed_and_stays_ended`
 
 ## How it showed
 
@@ -18,3 +14,11 @@ Only a watch or a justice may outlast its end in a merge. A payment with a lockt
 ## Cause
 
 `add_wanted` in `merge/history.rs` makes a `Guard` of every arming that has no slot and does not spend its `funding`. Unlike `is_justice`, it does not ask whether a parent was missing.
+
+## Fix
+
+The merge asks `is_justice`. Any other arming and its end are a dispute, in which the node's call stands.
+
+## Cost
+
+A justice that was first armed when its parent was already known is disputed too, and is no longer kept unasked.
