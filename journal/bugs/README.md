@@ -8,10 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-842 of 949 are fixed, and 10 are physical limits.
+842 of 950 are fixed, and 10 are physical limits.
 
 ## Open
 
+- A close that was armed without a slot can still fire after a merge has listed it as disputed by a later state. Arm every close in a slot, and abandon such a close at once. ([Details](disputed-close-without-a-slot-still-fires.md))
 - If a justice fires at a stand-in and its channel is disarmed at the other store, clocks decide whether the merge keeps it. Have wallets arm again after a merge. ([Details](merge-drops-a-justice-that-has-fired.md))
 - At a full armed quota, or a half-full one if they are over 2 KiB, a record keeps no copy of its fee coin's pooled ancestors, and does not fire once those are evicted. Submit an unconfirmed fee coin's transaction to the same node. ([Details](arming-without-room-for-its-ancestors-sleeps.md))
 - If every member's data directory is put back, and one member had missed the latest state, that one can fire a revoked state before the others notice the loss. Run `--doubt` on the members before you start them on old directories. ([Details](lagging-leader-fires-before-the-accusation.md))
@@ -137,6 +138,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [cut-off-builder-outruns-the-others](cut-off-builder-outruns-the-others.md) | 1 | lost data | fixed |
 | [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
+| [disputed-close-without-a-slot-still-fires](disputed-close-without-a-slot-still-fires.md) | 1 | lost data | **open** |
 | [electrum-hides-a-waiting-broadcast](electrum-hides-a-waiting-broadcast.md) | 1 | lost data, wrong answer | fixed |
 | [emptied-saved-goes-on-acknowledging](emptied-saved-goes-on-acknowledging.md) | 1 | lost data | fixed |
 | [failed-backup-passes-for-whole](failed-backup-passes-for-whole.md) | 1 | lost data | fixed |

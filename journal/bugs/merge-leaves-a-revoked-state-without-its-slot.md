@@ -21,4 +21,4 @@ A close in a slot and a rival without one are paired. If neither store had seen 
 
 ## Cost
 
-As in any dispute, the node's call stands. If that is the close without a slot, it stays armed and can fire until it is abandoned. Two rival closes that both lack a slot are still not compared.
+As in any dispute, the node's call stands. If that is the close without a slot, it stays armed and [can fire until it is abandoned](disputed-close-without-a-slot-still-fires.md). Two rival closes that both lack a slot are still not compared.

@@ -76,6 +76,17 @@ def merge_ends_or_lists_a_revoked_state_that_the_node_has_without_its_slot(lacks
 
 
 @reporting_case
+def merge_sends_no_disputed_revoked_state_of_the_node(lacks_slot: bool) -> str | None:
+    """What can forfeit a channel is held back, even if the merge lists it as a dispute."""
+    with two_stores() as (builder, node, other):
+        wallet, revoked = Client(other, OPERATOR), timed_close(1, 41, 5)
+        node.armpackage(hexes(revoked), point(1)) if lacks_slot else arm_state(Client(node, OPERATOR), 1, 41, revoked)
+        need(arm_state(wallet, 1, 41, revoked) == arm_state(wallet, 1, 42, timed_close(1, 42, 500)) == "success", "the states were not armed")
+        code, _ = merge(node, other)
+        return f"the merge exits {code}, and the builder gets revoked state 41" if gets_out(builder, revoked[0]) else None
+
+
+@reporting_case
 def merged_record_keeps_the_channel_that_only_the_backup_names(is_nodes_later: bool) -> str | None:
     """spec.md: "No clock decides a merge", and a repeat keeps what it does not say anew."""
     with two_stores() as (builder, node, other):
