@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-842 of 950 are fixed, and 10 are physical limits.
+843 of 951 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -900,6 +900,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [guides-restart-never-ends-in-this-upgrade](guides-restart-never-ends-in-this-upgrade.md) | 3 | crash or hang | **open** |
 | [member-that-missed-the-upgrade-stops](member-that-missed-the-upgrade-stops.md) | 3 | crash or hang | fixed |
 | [new-profile-breaks-an-old-build](new-profile-breaks-an-old-build.md) | 3 | crash or hang | fixed |
+| [port-probe-takes-a-first-connection](port-probe-takes-a-first-connection.md) | 3 | crash or hang | fixed |
 | [quick-restart-finds-the-plugins-file-locked](quick-restart-finds-the-plugins-file-locked.md) | 3 | crash or hang | **open** |
 | [ranking-a-branch-overflows](ranking-a-branch-overflows.md) | 3 | crash or hang | fixed |
 | [slow-clients-hold-the-room-for-replies](slow-clients-hold-the-room-for-replies.md) | 3 | crash or hang | fixed |

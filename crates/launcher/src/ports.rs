@@ -7,8 +7,10 @@
 //! claim ends with the process, and leaves no file behind.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
+
+use tokio::net::TcpSocket;
 
 use super::Placement;
 
@@ -58,13 +60,33 @@ fn usable_pairs(outgoing: &str) -> Vec<u16> {
 fn try_claim(port: u16) -> io::Result<Claim> {
     let [listen, rpc] = [port, port + 1].map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
     let token = UdpSocket::bind(listen)?;
-    drop((TcpListener::bind(listen)?, TcpListener::bind(rpc)?));
+    drop((probe(listen)?, probe(rpc)?));
     Ok(Claim { placement: Placement { listen, rpc }, _token: token })
+}
+
+/// Fails if the port is taken. It must not listen: a program that another thread is starting holds
+/// a copy of the socket for a moment, and would get the first connection that is meant for the node.
+fn probe(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::{TcpListener, TcpStream};
+
     use super::*;
+
+    #[test]
+    fn a_probe_that_lingers_takes_no_connection_and_leaves_the_port_free() {
+        let address = claim_address().unwrap();
+        let _lingering = probe(address).unwrap();
+        assert!(TcpStream::connect(address).is_err());
+        let _node = TcpListener::bind(address).unwrap();
+        assert!(probe(address).is_err());
+    }
 
     #[test]
     fn ports_keep_clear_of_a_lowered_outgoing_range() {
