@@ -130,6 +130,24 @@ pub(super) async fn await_agreement(run: &Run) {
     }
 }
 
+/// For one host's nodes, which may agree only because all of them are behind. They have as long to
+/// get the blocks that the first has heard of as they would have to agree.
+pub(super) async fn await_announced_blocks(run: &Run) {
+    #[derive(Deserialize)]
+    struct Heights {
+        headers: u32,
+    }
+    let wait = async {
+        let info = run.nodes[0].client.call::<Heights>("getblockchaininfo", ()).await;
+        let announced = info.map_or(0, |info| info.headers);
+        let is_abreast = move |ledger: &Ledger| ledger.tips_agree() && ledger.height() >= announced;
+        while !run.recorder.read(is_abreast).await {
+            sleep(MONITOR_PERIOD).await;
+        }
+    };
+    _ = timeout(AGREEMENT_PATIENCE, wait).await;
+}
+
 pub(super) async fn record_usage(run: &Run, start_meters: Vec<Option<Meter>>) {
     let meters = start_meters.into_iter().zip(read_meters(&run.nodes).await);
     for (node, meters) in meters.enumerate() {

@@ -231,6 +231,13 @@ impl Violations {
         self.0.values().map(|(count, _)| count).sum()
     }
 
+    /// Drops those of one kind that are over `most`, and says how many are left.
+    pub fn keep_at_most(&mut self, kind: Violation, most: usize) -> usize {
+        let Some((count, examples)) = self.0.remove(&kind).filter(|_| most > 0) else { return 0 };
+        self.0.insert(kind, (count.min(most), examples));
+        count.min(most)
+    }
+
     pub(super) fn add(&mut self, kind: Violation, example: impl FnOnce() -> String) {
         let (count, examples) = self.0.entry(kind).or_default();
         if *count < EXAMPLES {

@@ -6,16 +6,17 @@ use std::time::Duration;
 
 use ferro_chain::Txid;
 use ferro_measure::Ledger;
-use ferro_rpc::client::{CallError, RpcError};
+use ferro_rpc::client::{CallError, Client, RpcError};
 use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::Run;
 
 /// A starved node answers one batch in each turn of its loop, so few large ones are best.
 const BATCH_CALLS: usize = 2_000;
 const PATIENCE: Duration = Duration::from_secs(60);
+const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// The error of `getpackagestatus` for a txid that no record holds.
 const NOT_FOUND: i32 = -5;
 
@@ -78,16 +79,13 @@ impl Accounts {
     async fn settle(mut self, run: &Run, Claims { by_node, bumped }: Claims) -> Self {
         let give_up = Instant::now() + PATIENCE;
         let ask = async |(node, txids): (usize, Vec<Txid>)| {
-            let mut fates = Vec::new();
-            for batch in txids.chunks(BATCH_CALLS) {
-                let calls = batch.iter().map(|txid| ("getpackagestatus", [txid]));
-                let replies = timeout_at(give_up, run.nodes[node].client.batch(calls)).await;
-                let mut replies = replies.ok().and_then(Result::ok).into_iter().flatten();
-                fates.extend(batch.iter().map(|txid| {
-                    let status = replies.next().map(|reply| reply.parse());
-                    (*txid, fate(status, bumped.contains(txid)))
-                }));
-            }
+            let mut fates = Vec::from_iter(txids.into_iter().map(|txid| (txid, Fate::Unknown)));
+            let insist = async {
+                while !ask_once(&run.nodes[node].client, &mut fates, &bumped).await {
+                    sleep(ASK_AGAIN).await;
+                }
+            };
+            _ = timeout_at(give_up, insist).await;
             fates
         };
         for (txid, fate) in join_all(by_node.into_iter().map(&ask)).await.into_iter().flatten() {
@@ -136,6 +134,19 @@ impl fmt::Display for Accounts {
         }
         self.first_lost.iter().try_for_each(|txid| writeln!(f, "          such as {txid}"))
     }
+}
+
+/// Asks about the fates that are still unknown, and says whether all are known now.
+async fn ask_once(client: &Client, fates: &mut [(Txid, Fate)], bumped: &HashSet<Txid>) -> bool {
+    let mut open = Vec::from_iter(fates.iter_mut().filter(|(_, fate)| *fate == Fate::Unknown));
+    for batch in open.chunks_mut(BATCH_CALLS) {
+        let calls = Vec::from_iter(batch.iter().map(|(txid, _)| ("getpackagestatus", [*txid])));
+        let mut replies = client.batch(calls).await.into_iter().flatten();
+        for (txid, known) in batch {
+            *known = fate(replies.next().map(|reply| reply.parse()), bumped.contains(txid));
+        }
+    }
+    open.iter().all(|(_, fate)| *fate != Fate::Unknown)
 }
 
 /// What the chain settles, and what is left.

@@ -16,6 +16,7 @@ use super::cutoff::Cutoff;
 use super::evidence::{Evidence, Log};
 use super::faults::Faults;
 use super::hosts::Hosts;
+use super::origin;
 use super::outcome::{Answers, Clocks, Merged, Victim};
 use super::periods::Minutes;
 use super::phases::Phases;
@@ -72,6 +73,8 @@ struct Merger<'a> {
     /// Each with its time, in no order yet.
     events: Vec<(u64, Event)>,
     blocks: BTreeMap<BlockHash, Block>,
+    /// Where each host that writes down the blocks began, and at what height.
+    first_tips: Vec<(BlockHash, u32)>,
     sent: BTreeSet<usize>,
     subtotals: Vec<Subtotal>,
     accounts: Accounts,
@@ -115,6 +118,7 @@ impl<'a> Merger<'a> {
             timed,
             events: Vec::new(),
             blocks: BTreeMap::new(),
+            first_tips: Vec::new(),
             sent: BTreeSet::new(),
             subtotals: Vec::new(),
             accounts: Accounts::default(),
@@ -149,9 +153,7 @@ impl<'a> Merger<'a> {
                     if at_us > 0 {
                         self.note_absence(host, stay.map_or(0, |earlier| earlier.alive_us)..at_us);
                     }
-                    if let Some((tip, height)) = tip.filter(|tip| tip.1 < self.setup.height) {
-                        (self.setup.tip, self.setup.height) = (tip, height);
-                    }
+                    self.first_tips.extend(tip);
                     stay = Some(Stay { host, alive_us: at_us, offset: None, has_ended: false });
                 }
                 (entry, Some(stay)) => self.add_entry(entry, stay)?,
@@ -276,6 +278,9 @@ impl<'a> Merger<'a> {
     }
 
     fn finish(mut self, history: &Path) -> Result<Merged, LoadError> {
+        if let Some(tip) = origin::choose(&self.first_tips, &self.blocks) {
+            (self.setup.tip, self.setup.height) = tip;
+        }
         let mut ledger = Ledger::new(self.setup.clone());
         let mut file = History::create(history)?;
         file.append(&self.setup);
@@ -294,10 +299,9 @@ impl<'a> Merger<'a> {
         let filled = self.subtotals.iter().any(|subtotal| subtotal.pools_filled);
         let gaps = self.subtotals.iter().filter_map(|subtotal| subtotal.polling_gap);
         let polling_gap = gaps.max_by(|a, b| a.p99_s.total_cmp(&b.p99_s));
+        let mut unexplained = if filled { 0 } else { missing.saturating_sub(self.backlog_txs) };
         for mut subtotal in self.subtotals {
-            if filled || missing <= self.backlog_txs {
-                subtotal.violations.0.remove(&Violation::Undelivered);
-            }
+            unexplained -= subtotal.violations.keep_at_most(Violation::Undelivered, unexplained);
             ledger.add_subtotal(subtotal);
         }
         let report = ledger.report(polling_gap.unwrap_or_else(|| [].into_iter().collect()));

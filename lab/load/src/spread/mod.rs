@@ -25,6 +25,7 @@ mod machine;
 mod merge;
 mod messages;
 mod observer;
+mod origin;
 mod outcome;
 mod periods;
 mod phases;
@@ -227,7 +228,7 @@ impl Visit<'_> {
         );
 
         sleep_until(start + script.length()).await;
-        closing::await_agreement(&run).await;
+        closing::await_announced_blocks(&run).await;
         if is_measured {
             closing::record_usage(&run, meters).await;
         }
