@@ -59,7 +59,7 @@ def report_profiles(records: Path, perf: str | None) -> None:
     with open(records / "profiles.log", "w") as file:
         for data in sorted(records.glob("*.perf")) if perf else []:
             for order in ("comm", "comm,symbol"):
-                command = [str(perf), "report", "--stdio", "--quiet", "--sort", order, "--input", str(data)]
+                command = ["nice", str(perf), "report", "--stdio", "--quiet", "--sort", order, "--input", str(data)]
                 lines = subprocess.run(command, capture_output=True, text=True, check=False).stdout.splitlines()
                 print(f"# {data.stem}", *(" ".join(line.split())[:160] for line in lines[:PROFILE_LINES]), sep="\n", file=file)
 
