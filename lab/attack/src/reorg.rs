@@ -94,7 +94,9 @@ pub async fn run(directory: &Directory, undone: Undone) -> Result<Report, Attack
     if watched.is_empty() {
         return Err(AttackError::Builders);
     }
-    let fork = Fork::prepare(directory, [old, new], &clients, undone, Vec::new()).await?;
+    let branch = OldBranch::grow(directory, old, undone, Vec::new()).await?;
+    await_tip(&clients, branch.tip).await?;
+    let fork = branch.rival(new).await?;
 
     let (stop, stopped) = watch::channel(false);
     let watch = |client: &Client| watch_templates(client.clone(), stopped.clone());
@@ -144,13 +146,22 @@ pub struct Fork {
     later_txs: usize,
 }
 
-impl Fork {
-    /// Has `old` make its branch, waits until `followers` are on it, and has `new` make the other. The branches
-    /// get `more` double spends beside their own.
-    pub async fn prepare(
+/// The six blocks that are to be undone.
+pub struct OldBranch {
+    /// The last of them.
+    pub tip: BlockHash,
+    base: u32,
+    undone: Undone,
+    undone_txs: u64,
+    victims: Vec<[Tx; 2]>,
+    rivals: Vec<Tx>,
+}
+
+impl OldBranch {
+    /// Has `old` make it. The branches get `more` double spends beside their own.
+    pub async fn grow(
         directory: &Directory,
-        [old, new]: [&Client; 2],
-        followers: &[Client],
+        old: &Client,
         undone: Undone,
         more: Vec<DoubleSpend>,
     ) -> Result<Self, AttackError> {
@@ -158,8 +169,18 @@ impl Fork {
         let (victims, rivals): (Vec<_>, Vec<_>) =
             double_spends(first).chain(more).map(|it| (it.old, it.new)).unzip();
         let (base, undone_txs) = grow_old_branch(old, undone, &victims).await?;
-        await_tip(followers, old.call("getbestblockhash", ()).await?).await?;
+        let tip = old.call("getbestblockhash", ()).await?;
+        Ok(Self { tip, base, undone, undone_txs, victims, rivals })
+    }
 
+    /// The height of its tip.
+    pub fn height(&self) -> u32 {
+        self.base + DEPTH
+    }
+
+    /// Has `new`, which must be on this branch, make the other.
+    pub async fn rival(self, new: &Client) -> Result<Fork, CallError> {
+        let Self { base, undone, undone_txs, victims, rivals, .. } = self;
         let doomed: HashSet<Txid> = victims.iter().flatten().map(Tx::txid).collect();
         // Another builder's block may have lost to the old branch, and `new` must not fall back on that.
         while new.call::<u32>("getblockcount", ()).await? > base {
@@ -175,9 +196,11 @@ impl Fork {
         for _ in 1..DEPTH {
             make_block(new, &[], later_txs, &doomed).await?;
         }
-        Ok(Self { undone_txs, doomed, later_txs })
+        Ok(Fork { undone_txs, doomed, later_txs })
     }
+}
 
+impl Fork {
     /// Has `new` make the seventh block of its branch.
     pub async fn decide(&self, new: &Client) -> Result<BlockHash, CallError> {
         make_block(new, &[], self.later_txs, &self.doomed).await
@@ -206,8 +229,9 @@ async fn grow_old_branch(
         txs: u64,
     }
     let base: u32 = builder.call("getblockcount", ()).await?;
-    for victim in victims {
-        builder.call::<IgnoredAny>("submitpackage", (victim.each_ref().map(hex), 0)).await?;
+    let calls = victims.iter().map(|victim| ("submitpackage", (victim.each_ref().map(hex), 0)));
+    for reply in builder.batch(Vec::from_iter(calls)).await? {
+        reply.parse::<IgnoredAny>()?;
     }
     let best = if undone == Undone::Small { template(builder).await? } else { Vec::new() };
     let mut slices = best.chunks(best.len().div_ceil(DEPTH as usize).clamp(1, SMALL_BLOCK_TXS));

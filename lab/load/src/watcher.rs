@@ -71,7 +71,11 @@ impl Watched {
 
     /// Whether this round of polls asks about it.
     pub(super) fn is_due(&self, now_us: u64, round: u64) -> bool {
-        self.scheduled_us + YOUNG_US > now_us || round.is_multiple_of(10)
+        self.scheduled_us + YOUNG_US > now_us || Self::are_all_due(round)
+    }
+
+    pub(super) fn are_all_due(round: u64) -> bool {
+        round.is_multiple_of(10)
     }
 }
 

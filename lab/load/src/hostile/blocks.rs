@@ -1,7 +1,6 @@
 //! Has the builders make blocks, and judges the rescues' deadlines by them.
 
 use std::collections::{HashMap, HashSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,43 +10,49 @@ use ferro_measure::{Confirmation, Ledger};
 use tokio::time::{sleep, timeout};
 
 use super::cast::Cast;
+use super::quickest;
 use super::rescues::Outcome;
 use crate::Run;
 
 /// For a builder to catch up, make a block, and show it.
 const BLOCK_PATIENCE: Duration = Duration::from_secs(15);
 const POLL_GAP: Duration = Duration::from_millis(50);
-/// The log describes this many rescues that missed their deadlines.
-const TOLD_MISSES: usize = 200;
+/// If the builder whose turn it is has not caught up by then, the quickest is asked.
+const TURN_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Asks the builders that nobody attacks, in turn. A victim that missed its turn would only be
 /// passed over by the schedule, and asking makes every run meet its blocks at the same moments.
 pub(super) struct Miner {
     run: Arc<Run>,
-    builders: Range<usize>,
+    builders: Vec<usize>,
     turns: usize,
 }
 
 impl Miner {
     pub(super) fn new(run: &Arc<Run>, cast: &Cast) -> Self {
-        // The reorganizer is left out, since it has invalidated blocks.
-        let builders = cast.spared_builders.start..cast.reorganizer();
+        let builders = (cast.spared_builders.start..cast.reorganizer()).collect();
         Self { run: run.clone(), builders, turns: 0 }
+    }
+
+    /// For the reorganizer, which invalidates blocks.
+    pub(super) fn pass_over(&mut self, builder: usize) {
+        self.builders.retain(|other| *other != builder);
     }
 
     /// Makes a block on the longest chain, and returns once it is in the ledger, or cannot be had.
     pub(super) async fn mine(&mut self) {
-        let nodes = self.builders.clone().map(|builder| &self.run.nodes[builder]);
-        let Some(builder) = nodes.filter(|node| node.is_running()).cycle().nth(self.turns) else {
-            return;
-        };
-        let builder = &builder.client;
+        let run = &*self.run;
+        let running = self.builders.iter().copied().filter(|it| run.nodes[*it].is_running());
+        let Some(in_turn) = running.clone().cycle().nth(self.turns) else { return };
         self.turns += 1;
         let height = self.height().await;
         let mine = async {
-            while builder.call::<u32>("getblockcount", ()).await.ok()? < height {
-                sleep(POLL_GAP).await;
-            }
+            let builder =
+                match timeout(TURN_PATIENCE, quickest::at_height(run, [in_turn], height)).await {
+                    Ok(builder) => builder,
+                    Err(_) => quickest::at_height(run, running, height).await,
+                };
+            let builder = &run.nodes[builder].client;
             builder.call::<Vec<BlockHash>>("generatetoaddress", (1, FAUCET_ADDRESS)).await.ok()?;
             while self.height().await == height {
                 sleep(POLL_GAP).await;
@@ -76,21 +81,23 @@ impl Miner {
             outcomes.iter().flat_map(|outcome| outcome.children.clone()).collect();
         loop {
             let (found, height) = (self.confirmations(children.clone()).await, self.height().await);
-            let (mut missed, mut open) = (Vec::new(), 0);
+            let (mut missed, mut open) = (Vec::new(), Vec::new());
             for outcome @ Outcome { children, deadline_height, .. } in outcomes {
                 let mut rungs = children.iter().filter_map(|child| found.get(child));
                 let was_in_time = rungs.clone().any(|rung| rung.first_height <= *deadline_height);
                 match (was_in_time, rungs.any(|rung| rung.stands)) {
                     (true, true) => {}
                     (false, _) if height >= *deadline_height => missed.push(outcome),
-                    _ => open += 1,
+                    _ => open.push(outcome),
                 }
             }
-            if open == 0 || blocks_left == 0 {
-                for outcome in missed.iter().take(TOLD_MISSES) {
-                    eprintln!("past its deadline: {}", outcome.story(self.run.start));
+            if open.is_empty() || blocks_left == 0 {
+                for (what, outcomes) in [("past its deadline", &missed), ("unconfirmed", &open)] {
+                    for outcome in outcomes {
+                        eprintln!("{what} at block {height}: {}", outcome.story(self.run.start));
+                    }
                 }
-                return missed.len() + open;
+                return missed.len() + open.len();
             }
             blocks_left -= 1;
             self.mine().await;

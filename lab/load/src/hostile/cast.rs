@@ -150,7 +150,7 @@ impl Cast {
         }
     }
 
-    /// The builder that makes the rival branch of the reorganization.
+    /// The builder that makes the rival branch of the reorganization, on one machine.
     pub(super) fn reorganizer(&self) -> usize {
         self.spared_builders.end - 1
     }

@@ -25,13 +25,14 @@ use super::attackers::{Arsenal, AttackReport, Attackers};
 use super::blocks::Miner;
 pub(crate) use super::cast::signature_time;
 use super::class::Class;
-use super::leaders;
 pub use super::parts::Parts;
 use super::reorganization::{self, Reorganization};
 use super::report::{Gates, Phases, Report, Row};
 use super::rescues::{BEFORE_BLOCK, DEADLINE_BLOCKS, Wallets, funded_channels};
 use super::splits::{self, Splits};
-use super::{ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, is_flood};
+use super::{
+    ATTACKS, Bench, FLOODS_FOLLOW, HEAD_START, Listing, OVERTIME, fill, is_flood, leaders, quickest,
+};
 use crate::channel::funding;
 use crate::lookout::Lookout;
 use crate::recorder::Recorder;
@@ -52,6 +53,8 @@ const BEFORE_REORGANIZATION: Duration = Duration::from_secs(15);
 const CATCHING_UP: Duration = Duration::from_secs(60);
 /// The herd waits from this long before its block is due.
 const BEFORE_HERD: Duration = Duration::from_secs(2);
+/// The log shows when the director's own timers are this late.
+const STALL: Duration = Duration::from_millis(250);
 /// Each host's attackers have this many coins.
 const COINS_PER_HOST: u32 = 1 << 21;
 
@@ -86,7 +89,9 @@ pub enum Finding {
     /// How many honest links the lone node had at the end.
     LoneLinks(usize),
     /// From this second on, the gateway's group was led from this host.
-    Leader(u64, IpAddr),
+    Leader(f64, IpAddr),
+    /// The director is about to set this builder back, to make the rival branch.
+    Reorganizer(usize),
     /// How the rescues have fared so far. A later one replaces it.
     Rescues(Box<Rescues>),
 }
@@ -142,6 +147,7 @@ pub fn report(
     for finding in findings {
         match finding {
             Finding::Leader(at_s, host) => leaders.push((at_s, host)),
+            Finding::Reorganizer(_) => {}
             Finding::Attacks(attacks) => made.extend(attacks),
             Finding::LoneLinks(links) => lone_links = Some(links),
             Finding::Rescues(latest) => rescues = Some(*latest),
@@ -269,7 +275,8 @@ impl Role<'_> {
         let wallets = Wallets::new(&run, &entries, cast, lookout, attackers.informer())
             .funded(*timetable.blocks.get(1).unwrap_or(&timetable.settled), span);
         let miner = Miner::new(&run, cast);
-        let herd = self.start_herd(&run, &mut observers);
+        let herd = self.start_herd(&run, listing, &mut observers);
+        observers.spawn(note_stalls(timetable.start));
         let mut bench = Bench { listing, cast, run, wallets, miner, phases };
         let reorganization = self.send_rescues(&mut bench).await;
         self.end(&mut attackers).await;
@@ -295,17 +302,10 @@ impl Role<'_> {
                 splits,
                 phases: bench.phases.clone(),
             })));
-            outcomes
         };
         bench.phases.end("settling");
         // It makes no block now, since the other hosts are comparing their tips.
-        for it in tell(&mut bench, Splits::default(), 0)
-            .await
-            .iter()
-            .filter(|outcome| outcome.time_s > PROMISED_S)
-        {
-            eprintln!("late: {}", it.story(timetable.start));
-        }
+        tell(&mut bench, Splits::default(), 0).await;
         sleep_until(timetable.splits).await;
         bench.phases.end("waiting");
         _ = timeout(CATCHING_UP, await_relays(&bench)).await;
@@ -325,18 +325,19 @@ impl Role<'_> {
     fn start_herd(
         &self,
         run: &Arc<Run>,
+        listing: &Listing,
         observers: &mut JoinSet<()>,
     ) -> impl Future<Output = Vec<rush::Row>> + use<> {
         let Timetable { herd: closes, ref blocks, .. } = self.timetable;
         let playing = blocks.get(1).filter(|_| closes > 0).map(|block| {
             let lookout = self.lookout(run, herd::POLL_PERIOD, observers);
             let stage = Stage { run: run.clone(), lookout, block_interval: *block - blocks[0] };
-            let operators = self.parts.operators();
-            tokio::spawn(herd::play_once(stage, closes, operators, *block - BEFORE_HERD))
+            let (nodes, operators) = (listing.nodes.clone(), self.parts.operators());
+            tokio::spawn(herd::play_once(stage, nodes, closes, operators, *block - BEFORE_HERD))
         });
         async move {
             match OptionFuture::from(playing.filter(JoinHandle::is_finished)).await {
-                Some(Ok(Ok(rows))) => rows,
+                Some(Ok(rows)) => rows,
                 _ if closes == 0 => Vec::new(),
                 outcome => {
                     eprintln!("the herd was not seen through: {outcome:?}");
@@ -348,14 +349,14 @@ impl Role<'_> {
         }
     }
 
-    /// Tells of each new leader of the gateway's group, so that its power can be cut.
+    /// Tells of each new leader of the gateway's group, to show whether the leader lost power.
     async fn follow_leaders(&self) -> Result<(), LoadError> {
         let members = &self.parts.gateway_nodes;
         let listing = self.list("group", members)?;
         leaders::follow(&listing.nodes, |nth| {
             let host = members[nth].placement.listen.ip();
             eprintln!("the group's leader is on {host}");
-            (self.tell)(Finding::Leader(self.timetable.start.elapsed().as_secs(), host));
+            (self.tell)(Finding::Leader(self.timetable.start.elapsed().as_secs_f64(), host));
         })
         .await
     }
@@ -372,8 +373,13 @@ impl Role<'_> {
         send(bench, *start + HEAD_START[0], pause.min(*end));
         sleep_until((*reorganization)?).await;
         bench.phases.end("main");
-        let report = reorganization::run(bench, Undone::Small).await;
-        _ = reorganization::outgrow(bench).await;
+        let listed = &self.parts.listed;
+        let keeps_power = |place: &usize| !self.plan.hosts()[listed[*place].host].loses_power;
+        let makers = Vec::from_iter(bench.cast.spared_builders.clone().filter(keeps_power));
+        let note = |place: usize| (self.tell)(Finding::Reorganizer(listed[place].index));
+        let report =
+            reorganization::run(bench, Undone::Small, [makers.clone(), makers], note).await;
+        reorganization::outgrow(bench).await;
         // A cycled rescue is sent some seconds before it is due.
         send(bench, Instant::now() + BEFORE_BLOCK, *end);
         Some(report)
@@ -429,6 +435,18 @@ impl Role<'_> {
 
 async fn await_relays(bench: &Bench<'_>) -> Result<(), CallError> {
     let client = |node: usize| bench.run.nodes[node].client.clone();
-    let tip = client(bench.cast.reorganizer()).call("getbestblockhash", ()).await?;
+    let (builders, height) = (bench.cast.spared_builders.clone(), bench.miner.height().await);
+    let builder = quickest::at_height(&bench.run, builders, height).await;
+    let tip = client(builder).call("getbestblockhash", ()).await?;
     await_tip(&bench.cast.relays.clone().map(client).collect::<Vec<_>>(), tip).await
+}
+
+async fn note_stalls(start: Instant) {
+    loop {
+        let due = Instant::now() + STALL / 2;
+        sleep_until(due).await;
+        if due.elapsed() > STALL {
+            eprintln!("the director stalled at {:.1?}, for {:.1?}", due - start, due.elapsed());
+        }
+    }
 }

@@ -19,6 +19,7 @@ pub mod hosts;
 mod leaders;
 mod parts;
 mod probe;
+mod quickest;
 mod reorganization;
 mod report;
 mod rescues;
@@ -195,7 +196,10 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let victims = probes.finish(block_at);
     let lone_links = cast.lone_links(&network).await;
     let reorganization = match options.reorganizes {
-        true => Some(reorganization::run(&mut bench, Undone::Emptied).await),
+        true => {
+            let makers = [vec![cast.spared_builders.start], vec![cast.reorganizer()]];
+            Some(reorganization::run(&mut bench, Undone::Emptied, makers, drop).await)
+        }
         false => None,
     };
     bench.wallets.await_all().await;

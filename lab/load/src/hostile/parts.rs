@@ -19,7 +19,7 @@ pub struct Parts {
     /// The nodes that the cast's places refer to: every builder, some relays, and the wallets' nodes.
     pub(super) listed: Vec<Member>,
     pub(super) cast: Cast,
-    /// On different hosts where there are enough. Those that may lose power come first, since any member may lead.
+    /// On different hosts where there are enough. Those that may lose power come first.
     pub(super) gateway_nodes: Vec<Member>,
     /// The hosts that attack. The first one sends and times the rescues.
     attackers: Vec<usize>,
@@ -38,7 +38,7 @@ impl Parts {
             members[builders..].split_at(plan.nodes() - builders - plan.wallets());
         let is_safe = |node: &Member| !hosts[node.host].loses_power;
 
-        // The victims are those with the most room. The first builder comes last, and so reorganizes.
+        // The victims are those with the most room. The first builder keeps the time, and comes last.
         let mut listed = members[..builders].to_vec();
         listed.sort_by_key(|node| {
             let crowd = hosts[node.host].nodes();

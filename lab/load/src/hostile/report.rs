@@ -42,7 +42,7 @@ pub struct Report {
     /// Only a run on many hosts has a herd beside the attacks.
     pub(super) herd: Vec<crate::rush::Row>,
     /// Likewise: the second at which each leader of the gateway's group took over, and its host.
-    pub(super) leaders: Vec<(u64, IpAddr)>,
+    pub(super) leaders: Vec<(f64, IpAddr)>,
     pub(super) gates: Gates,
     pub(super) attacks: Vec<AttackReport>,
     /// The fees of the pins and the cycles.

@@ -2,15 +2,15 @@
 
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ferro_attack::pins::MOVE;
 use ferro_attack::reorg::DoubleSpend;
 use ferro_chain::{Tx, Txid};
 use ferro_launcher::NodeEntry;
-use ferro_measure::{Ledger, Return};
+use ferro_measure::{Ledger, PROMISED_S, Return};
 use ferro_rpc::client::{CallError, RpcError};
 use futures_util::FutureExt;
 use futures_util::future::{FusedFuture, join_all, maybe_done};
@@ -25,7 +25,7 @@ use super::cast::Cast;
 use super::class::Class;
 use crate::Run;
 use crate::channel::{Channel, OUTBID_SAT, PIN_SAT, Path, hex, hex_all};
-use crate::lookout::{Lookout, PATIENCE};
+use crate::lookout::{Laggards, Lookout, PATIENCE};
 use crate::sender::{ALREADY_IN_CHAIN, WALLET_PATIENCE};
 use crate::stages::Timeline;
 
@@ -67,6 +67,8 @@ struct Shared {
     informer: Informer,
     /// The fees of the attacker's pins and withdrawals.
     staked_sat: AtomicU64,
+    /// The builder that makes the rival branch.
+    reorganizer: OnceLock<usize>,
 }
 
 /// How one rescue fared.
@@ -84,6 +86,8 @@ pub(super) struct Outcome {
     pub(super) timeline: Option<Timeline>,
     /// When its node had answered, if it did.
     acknowledged_at: Option<Instant>,
+    /// The builders that lacked it, or got it late.
+    laggards: String,
     /// For such a one, its [longer time](Class::longer_time).
     pub(super) absence_s: Option<f64>,
     pub(super) refusal: Option<String>,
@@ -95,15 +99,15 @@ pub(super) struct Outcome {
 impl Outcome {
     /// What it takes to trace a miss, in a run that began at `start`.
     pub(super) fn story(&self, start: Instant) -> String {
-        let Self { class, path, node, due, time_s, refusal, .. } = self;
-        let due_s = (*due - start).as_secs_f64();
+        let Self { class, path, node, due, time_s, refusal, laggards, deadline_height, .. } = self;
+        let (due_s, child) = ((*due - start).as_secs_f64(), self.children[0]);
         let acknowledged_s =
-            self.acknowledged_at.map_or(f64::INFINITY, |at| (at - *due).as_secs_f64());
+            self.acknowledged_at.map_or(f64::INFINITY, |at| (at - start).as_secs_f64() - due_s);
         let first_s = self.timeline.map_or(f64::NAN, |timeline| timeline.first_builder_s);
         format!(
-            "{class:?} by {path:?} at {node}, due at {due_s:.1} s: acknowledged after \
-             {acknowledged_s:.1}, at a builder after {first_s:.1}, arrived after {time_s:.1}, \
-             refusal {refusal:?}"
+            "{class:?} by {path:?} at {node}, child {child}, due at {due_s:.1} s and by block \
+             {deadline_height}: acknowledged after {acknowledged_s:.1}, at a builder after \
+             {first_s:.1}, arrived after {time_s:.1}, refusal {refusal:?}, lacked by {laggards}"
         )
     }
 }
@@ -123,7 +127,8 @@ pub(super) struct Rescue {
 /// A rescue that has been handed over, and whose rival is yet to be confirmed and undone.
 pub(super) struct Buried {
     rescue: Rescue,
-    reply: Result<(), String>,
+    /// When it was acknowledged.
+    reply: Result<Instant, String>,
 }
 
 impl Buried {
@@ -150,6 +155,7 @@ impl Wallets {
                 lookout,
                 informer,
                 staked_sat,
+                reorganizer: OnceLock::new(),
             }),
             channels: 0,
             funded: None,
@@ -202,7 +208,8 @@ impl Wallets {
         // An async closure here makes incremental builds of rustc 1.95 panic.
         let submit = |rescue: Rescue| async move {
             let reply = timeout(PATIENCE, rescue.submit(&rescue.uncontested())).await;
-            Buried { rescue, reply: reply.unwrap_or(Err("no reply".into())) }
+            let reply = reply.unwrap_or(Err("no reply".into())).map(|()| Instant::now());
+            Buried { rescue, reply }
         };
         join_all(drawn.into_iter().flatten().map(submit)).await
     }
@@ -210,13 +217,30 @@ impl Wallets {
     /// Times those through the reorganization that is ordered at `due`.
     pub(super) fn revive(&mut self, buried: Vec<Buried>, due: Instant, switched_by: Instant) {
         for Buried { rescue, reply } in buried {
-            self.playing
-                .spawn(async move { Rescue { due, ..rescue }.revived(reply, switched_by).await });
+            self.spawn(async move { Rescue { due, ..rescue }.revived(reply, switched_by).await });
         }
     }
 
     pub(super) fn play(&mut self, rescue: Rescue) {
-        self.playing.spawn(rescue.play());
+        self.spawn(rescue.play());
+    }
+
+    fn spawn(&mut self, rescue: impl Future<Output = Outcome> + Send + 'static) {
+        let start = self.shared.run.start;
+        self.playing.spawn(rescue.inspect(move |outcome| {
+            if outcome.time_s > PROMISED_S {
+                eprintln!("late: {}", outcome.story(start));
+            }
+        }));
+    }
+
+    /// The rescues of the reorganization do not wait for this builder.
+    pub(super) fn set_reorganizer(&self, builder: usize) {
+        self.shared.reorganizer.set(builder).expect("a run has one reorganization");
+    }
+
+    pub(super) fn reorganizer(&self) -> Option<usize> {
+        self.shared.reorganizer.get().copied()
     }
 
     /// Waits until every rescue so far has arrived or been given up. It can be cancelled.
@@ -313,16 +337,19 @@ impl Rescue {
     }
 
     /// A builder's switch shows as the rival's leaving its chain.
-    async fn revived(&self, reply: Result<(), String>, switched_by: Instant) -> Outcome {
+    async fn revived(&self, reply: Result<Instant, String>, switched_by: Instant) -> Outcome {
         let ([_, child], [_, rival]) = (self.uncontested(), self.channel().double_spend().old);
         let packages: [&[Tx]; 2] = [&[child], &[rival]];
         // It stays in every poll, however late the switch comes.
         let watch = self.shared.lookout.watch(self.number.into(), switched_by, &packages);
-        let hostile = [self.shared.cast.reorganizer()];
-        let comeback = watch.comeback(self.due, switched_by, &hostile);
-        let (outcome, comeback) = self.outcome(packages[0], async { reply }, comeback).await;
+        let hostile = self.shared.reorganizer.get().copied();
+        let comeback = watch.comeback(self.due, switched_by, hostile.as_slice());
+        let acknowledged_at = reply.as_ref().ok().copied();
+        let (outcome, comeback) =
+            self.outcome(packages[0], async { reply.map(drop) }, comeback).await;
         let Return { after_conflict_s, after_withdrawal_s, .. } = comeback.unwrap_or(Return::NEVER);
-        Outcome { time_s: after_conflict_s, absence_s: Some(after_withdrawal_s), ..outcome }
+        let absence_s = Some(after_withdrawal_s);
+        Outcome { time_s: after_conflict_s, absence_s, acknowledged_at, ..outcome }
     }
 
     /// Makes the submission when it is due and the `prelude` is over, and times any of `children` to the builders. A pool
@@ -337,7 +364,7 @@ impl Rescue {
         let watch =
             self.shared.lookout.watch_from(self.number.into(), self.due, self.due, &packages);
         let (watch, ()) = tokio::join!(watch, prelude);
-        let hostile = (self.class == Class::Reorg).then(|| self.shared.cast.reorganizer());
+        let hostile = self.shared.reorganizer.get().copied().filter(|_| self.class == Class::Reorg);
         let arrival = watch.arrival(self.due, hostile.as_slice());
         let (outcome, timeline) = self.outcome(children, submission, arrival).await;
         let mut timeline = timeline.unwrap_or(Timeline::NEVER);
@@ -351,7 +378,7 @@ impl Rescue {
         &self,
         children: &[Tx],
         submission: impl Future<Output = Result<(), String>>,
-        measurement: impl Future<Output = T>,
+        measurement: impl Future<Output = (T, Laggards)>,
     ) -> (Outcome, Option<T>) {
         let mut acknowledged_at = None;
         let measured = async {
@@ -381,12 +408,16 @@ impl Rescue {
             time_s: f64::INFINITY,
             timeline: None,
             acknowledged_at,
+            laggards: match &measured {
+                Ok((_, laggards)) => laggards.named(&self.shared.nodes),
+                Err(_) => "[not asked]".to_owned(),
+            },
             absence_s: None,
             refusal: measured.as_ref().err().cloned(),
             children: children.iter().map(Tx::txid).collect(),
             deadline_height: height + lost_blocks + DEADLINE_BLOCKS,
         };
-        (outcome, measured.ok())
+        (outcome, measured.ok().map(|(measured, _)| measured))
     }
 
     /// Calls the wallet's node until it answers, on a new connection, as a wallet that has been idle

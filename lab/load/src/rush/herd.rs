@@ -11,10 +11,10 @@ use std::time::Duration;
 use ferro_chain::wallet::{FAUCET_ADDRESS, TxBuilder, Utxo};
 use ferro_chain::{Tx, Txid};
 use ferro_launcher::NodeEntry;
-use ferro_measure::{Ledger, PROMISED_S};
+use ferro_measure::{Ledger, PROMISED_S, Percentiles};
 use ferro_rpc::client::{CallError, Client, Reply};
+use futures_util::FutureExt;
 use futures_util::future::{join_all, try_join_all};
-use futures_util::{FutureExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -28,10 +28,11 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Stage;
 use super::report::Row;
-use crate::LoadError;
 use crate::channel::{Channel, Path, funding, hex_all};
+use crate::lookout::Laggards;
 use crate::stages::Timeline;
 use crate::watcher::{BuilderView, Watched};
+use crate::{LoadError, Run};
 
 pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(25);
 /// Which operator has each channel, by its number modulo 15. Each is half as large as the one before.
@@ -72,9 +73,11 @@ struct Call {
 /// What became of a call.
 struct Sent {
     class: Class,
-    watched: Arc<Watched>,
+    txid: Txid,
+    /// Infinite unless it was accepted.
+    acknowledged_s: f64,
     is_late: bool,
-    timeline: Option<Timeline>,
+    timed: Option<(Timeline, Laggards)>,
 }
 
 struct Herd {
@@ -95,7 +98,7 @@ pub(super) async fn play(
     closes: u32,
     blocks: u32,
 ) -> Result<Vec<Row>, LoadError> {
-    let (run, promised) = (&stage.run, Duration::from_secs_f64(PROMISED_S));
+    let run = &stage.run;
     let (mut herd, mut all) = (Herd::new(run.setup.seed, closes), Vec::new());
     for round in 0..blocks {
         let (left_out, calls) = block_in_place(|| herd.sign_round());
@@ -103,17 +106,12 @@ pub(super) async fn play(
         let block = choose_block(&run.nodes[0].client, &left_out).await?;
         block_in_place(|| funding::chill(nodes));
         let height = run.setup.height + round + 1;
-        let operators = calls.into_iter().zip(run.setup.builders..);
-        let operators = operators
-            .map(|(calls, node)| tokio::spawn(operate(stage.clone(), node, height, calls)));
+        let operators = calls.into_iter().zip(run.setup.builders..).map(|(calls, node)| {
+            tokio::spawn(operate(stage.clone(), nodes.to_vec(), node, height, calls))
+        });
         let operators = join_all(operators);
         run.nodes[0].client.call::<IgnoredAny>("generateblock", (FAUCET_ADDRESS, block)).await?;
-        let promised_by = Instant::now() + promised;
-        let sent = operators.await.into_iter().flat_map(|sent| sent.expect("no operator panics").1);
-        let mut sent = Vec::from_iter(sent);
-        sleep_until(promised_by).await;
-        mark_missing(stage, &mut sent).await?;
-        all.extend(sent);
+        all.extend(operators.await.into_iter().flat_map(|sent| sent.expect("no operator panics")));
     }
     Ok(rows(&all))
 }
@@ -121,28 +119,26 @@ pub(super) async fn play(
 /// One herd at `operators`, with the first block that the network's own schedule makes after `at`.
 pub(crate) async fn play_once(
     stage: Stage,
+    nodes: Vec<NodeEntry>,
     closes: u32,
     operators: [usize; 4],
     at: Instant,
-) -> Result<Vec<Row>, CallError> {
+) -> Vec<Row> {
     let (_, calls) = block_in_place(|| Herd::new(stage.run.setup.seed, closes).sign_round());
     sleep_until(at).await;
     let height = stage.run.recorder.read(Ledger::height).await + 1;
-    let play = async |(calls, node)| -> Result<_, CallError> {
-        let (due, mut sent) = operate(stage.clone(), node, height, calls).await;
-        sleep_until(due + Duration::from_secs_f64(PROMISED_S)).await;
-        mark_missing(&stage, &mut sent).await?;
-        Ok(sent)
-    };
-    let sent = try_join_all(calls.into_iter().zip(operators).map(play)).await?;
-    Ok(rows(&Vec::from_iter(sent.into_iter().flatten())))
+    let play =
+        |(calls, node)| tokio::spawn(operate(stage.clone(), nodes.clone(), node, height, calls));
+    let sent = join_all(Vec::from_iter(calls.into_iter().zip(operators).map(play))).await;
+    rows(&Vec::from_iter(sent.into_iter().flat_map(|sent| sent.expect("no operator panics"))))
 }
 
 fn rows(all: &[Sent]) -> Vec<Row> {
     let classes = [(Class::Close, "closes"), (Class::Bump, "bumps"), (Class::Sweep, "sweeps")];
     let row = |(class, name)| {
         let own = all.iter().filter(|sent| sent.class == class);
-        let mut row = Row::new(name, &Vec::from_iter(own.clone().filter_map(|sent| sent.timeline)));
+        let timelines = own.clone().filter_map(|sent| Some(sent.timed.as_ref()?.0));
+        let mut row = Row::new(name, &Vec::from_iter(timelines));
         (row.sent, row.late) = (own.clone().count(), own.filter(|sent| sent.is_late).count());
         row
     };
@@ -220,8 +216,14 @@ async fn choose_block(
     Ok(chosen.map(|entry| entry.data).collect())
 }
 
-/// Waits until `node` is at `height`, and sends it `calls`. Also returns when they were due.
-async fn operate(stage: Stage, node: usize, height: u32, calls: Vec<Call>) -> (Instant, Vec<Sent>) {
+/// Waits until `node` is at `height`, and sends it `calls`. Ten seconds later it counts as late what any builder lacks.
+async fn operate(
+    stage: Stage,
+    nodes: Vec<NodeEntry>,
+    node: usize,
+    height: u32,
+    calls: Vec<Call>,
+) -> Vec<Sent> {
     let client = &stage.run.nodes[node].client;
     while client.call::<u32>("getblockcount", ()).await.is_ok_and(|count| count < height) {
         sleep(crate::watcher::POLL_PERIOD).await;
@@ -230,7 +232,47 @@ async fn operate(stage: Stage, node: usize, height: u32, calls: Vec<Call>) -> (I
     let batches = calls.chunks(CALLS_PER_BATCH);
     let batches =
         Vec::from_iter(batches.map(|batch| send(&stage, client, &connections, due, batch)));
-    (due, join_all(batches).await.into_iter().flatten().collect())
+    let census = async {
+        let watched = |call: &Call| Arc::new(Watched::of(0, 0, std::slice::from_ref(&call.last)));
+        sleep_until(due + Duration::from_secs_f64(PROMISED_S)).await;
+        let all = Arc::<[_]>::from_iter(calls.iter().map(watched));
+        let ask = |builder| tokio::spawn(holdings(stage.run.clone(), builder, all.clone()));
+        join_all(Vec::from_iter((0..stage.run.setup.builders).map(ask))).await
+    };
+    let (sent, census) = tokio::join!(join_all(batches), census);
+    let (mut sent, mut lacking) = (Vec::from_iter(sent.into_iter().flatten()), Vec::new());
+    for (held, NodeEntry { name, .. }) in census.into_iter().zip(&nodes) {
+        let held = held.expect("no poll panics").unwrap_or_else(|error| {
+            eprintln!("{name} counts as lacking the herd: {error}");
+            vec![false; sent.len()]
+        });
+        if let count @ 1.. = held.iter().filter(|is_held| !**is_held).count() {
+            lacking.push(format!("{name} ({count})"));
+        }
+        sent.iter_mut().zip(held).for_each(|(sent, is_held)| sent.is_late |= !is_held);
+    }
+    log(&nodes, node, due - stage.run.start, &sent, &lacking);
+    sent
+}
+
+/// What it takes to trace an operator's late calls.
+fn log(nodes: &[NodeEntry], node: usize, due: Duration, sent: &[Sent], lacking: &[String]) {
+    let (name, late) = (&nodes[node].name, sent.iter().filter(|sent| sent.is_late).count());
+    let Percentiles { p50_s, p99_s, max_s, .. } = sent.iter().map(|it| it.acknowledged_s).collect();
+    eprintln!(
+        "herd at {name}, due at {due:.1?}: {late} of {} late, acknowledged after \
+         {p50_s:.1}/{p99_s:.1}/{max_s:.1} s (p50/p99/max), lacked after ten seconds by [{}]",
+        sent.len(),
+        lacking.join(", ")
+    );
+    for Sent { txid, acknowledged_s, timed, .. } in sent.iter().filter(|sent| sent.is_late) {
+        let Some((Timeline { first_builder_s, arrived_s, .. }, laggards)) = timed else { continue };
+        eprintln!(
+            "late: herd at {name}, child {txid}: acknowledged after {acknowledged_s:.1}, at a \
+             builder after {first_builder_s:.1}, arrived after {arrived_s:.1}, lacked by {}",
+            laggards.named(nodes)
+        );
+    }
 }
 
 async fn send(
@@ -243,15 +285,16 @@ async fn send(
     let request = async {
         let _connection = connections.acquire().await;
         let calls = Vec::from_iter(batch.iter().map(|call| (call.method(), &call.params)));
-        let replies = client.batch(calls).unwrap_or_else(|_| Vec::new()).await;
-        // Only a sample is timed at the builders, so the others go by their replies.
-        let is_in_time = due.elapsed().as_secs_f64() <= PROMISED_S;
-        Vec::from_iter(
-            replies
-                .into_iter()
-                .zip(batch)
-                .map(|(reply, call)| is_in_time && call.is_accepted(reply)),
-        )
+        let replies = client.batch(calls).await.unwrap_or_else(|error| {
+            eprintln!("a batch of the herd got no reply: {error}");
+            Vec::new()
+        });
+        let after_s = due.elapsed().as_secs_f64();
+        let acknowledged_s = |(reply, call): (Reply, &Call)| match call.is_accepted(reply) {
+            true => after_s,
+            false => f64::INFINITY,
+        };
+        Vec::from_iter(replies.into_iter().zip(batch).map(acknowledged_s))
     };
     let request = request.shared();
     let mut timelines = Vec::new();
@@ -260,43 +303,35 @@ async fn send(
             stage.lookout.watch(call.number.into(), due, &[std::slice::from_ref(&call.last)]);
         timelines.push(watch.timeline(due, &[], request.clone().map(drop)));
     }
-    let (accepted, timelines) = tokio::join!(request, join_all(timelines));
+    let (acknowledgements_s, timelines) = tokio::join!(request, join_all(timelines));
     let mut timelines = timelines.into_iter();
     let sent = batch.iter().enumerate().map(|(place, call)| {
-        let timeline = call.is_timed.then(|| timelines.next()).flatten();
-        let is_slow = timeline.is_some_and(|timeline| timeline.arrived_s > PROMISED_S);
-        let is_late = is_slow || accepted.get(place) != Some(&true);
-        let watched = Arc::new(Watched::of(0, 0, std::slice::from_ref(&call.last)));
-        Sent { class: call.class, watched, is_late, timeline }
+        let timed = call.is_timed.then(|| timelines.next()).flatten();
+        let is_slow = timed.as_ref().is_some_and(|(timeline, _)| timeline.arrived_s > PROMISED_S);
+        // Only a sample is timed at the builders, so the others go by their replies.
+        let acknowledged_s = acknowledgements_s.get(place).copied().unwrap_or(f64::INFINITY);
+        let is_late = is_slow || acknowledged_s > PROMISED_S;
+        Sent { class: call.class, txid: call.last.txid(), acknowledged_s, is_late, timed }
     });
     sent.collect()
 }
 
-/// Counts as late what any builder lacks now.
-async fn mark_missing(stage: &Stage, sent: &mut [Sent]) -> Result<(), CallError> {
-    let builders = &stage.run.nodes[..stage.run.setup.builders];
-    let all = Vec::from_iter(sent.iter().map(|sent| sent.watched.clone()));
-    let poll = async |client, part: &[Arc<Watched>]| {
-        // A view sees nothing as confirmed until it has met the same tip twice.
-        let mut view = BuilderView::default();
-        view.poll(client, &part[..1]).await?;
-        view.poll(client, part).await
-    };
-    let polls = builders.iter().map(|builder| {
-        try_join_all(all.chunks(CALLS_PER_POLL).map(|part| poll(&builder.client, part)))
-    });
-    for (held, builder) in try_join_all(Vec::from_iter(polls)).await?.into_iter().zip(builders) {
-        let held = held.concat();
-        if let lacking @ 1.. = held.iter().filter(|is_held| !**is_held).count() {
-            eprintln!(
-                "a builder on {} lacks {lacking} of {} in the herd",
-                builder.host,
-                held.len()
-            );
-        }
-        sent.iter_mut().zip(held).for_each(|(sent, is_held)| sent.is_late |= !is_held);
+/// Whether a builder holds each of `all` now.
+async fn holdings(
+    run: Arc<Run>,
+    builder: usize,
+    all: Arc<[Arc<Watched>]>,
+) -> Result<Vec<bool>, CallError> {
+    let (client, mut polls) = (&run.nodes[builder].client, Vec::new());
+    for part in all.chunks(CALLS_PER_POLL) {
+        polls.push(async move {
+            // A view sees nothing as confirmed until it has met the same tip twice.
+            let mut view = BuilderView::default();
+            view.poll(client, &part[..1]).await?;
+            view.poll(client, part).await
+        });
     }
-    Ok(())
+    Ok(try_join_all(polls).await?.concat())
 }
 
 impl Call {

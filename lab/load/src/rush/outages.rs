@@ -137,7 +137,7 @@ impl Wallets<'_> {
                 }
             };
             let watch = stage.lookout.watch(number.into(), due, &[&txs[1..]]);
-            watch.timeline(due, &absent, submission).await
+            watch.timeline(due, &absent, submission).await.0
         }
     }
 }
