@@ -26,6 +26,7 @@ use super::blocks::Miner;
 pub(crate) use super::cast::signature_time;
 use super::class::Class;
 pub use super::parts::Parts;
+use super::porters::Porters;
 use super::reorganization::{self, Reorganization};
 use super::report::{Gates, Phases, Report, Row};
 use super::rescues::{BEFORE_BLOCK, DEADLINE_BLOCKS, Wallets, funded_channels};
@@ -263,12 +264,13 @@ impl Role<'_> {
         sleep_until(timetable.fill).await;
         let mut phases = Phases::begin();
         let patience = timetable.start.saturating_duration_since(Instant::now());
-        let funding = fill::fund(listing, &txs, patience * 3 / 4);
-        let (pools_filled_percent, ()) =
-            tokio::try_join!(fill::fill(listing, cast, patience), funding)?;
+        // Nothing here may hold up the start.
+        let mut funding = JoinSet::new();
+        funding.spawn(fill::fund(Porters::start(listing)?, txs, patience * 3 / 4));
+        let (pools_filled_percent, (run, mut observers)) =
+            tokio::try_join!(fill::fill(listing, cast, patience), self.follow(listing, setup))?;
         phases.end("filling");
 
-        let (run, mut observers) = self.follow(listing, setup).await?;
         self.begin(&mut attackers).await?;
         let lookout = self.lookout(&run, POLL_PERIOD, &mut observers);
         // The first block confirms the funding, and every node has had that by the second.

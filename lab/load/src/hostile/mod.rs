@@ -18,6 +18,7 @@ mod fill;
 pub mod hosts;
 mod leaders;
 mod parts;
+mod porters;
 mod probe;
 mod quickest;
 mod reorganization;
@@ -195,13 +196,7 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let block_at = bench.main_phase(options).await;
     let victims = probes.finish(block_at);
     let lone_links = cast.lone_links(&network).await;
-    let reorganization = match options.reorganizes {
-        true => {
-            let makers = [vec![cast.spared_builders.start], vec![cast.reorganizer()]];
-            Some(reorganization::run(&mut bench, Undone::Emptied, makers, drop).await)
-        }
-        false => None,
-    };
+    let reorganization = bench.reorganize(options).await;
     bench.wallets.await_all().await;
     bench.run.is_cut_short.store(true, Ordering::Relaxed);
     let settled = timeout(Duration::from_secs_f64(PROMISED_S), traffic.join_all());
@@ -259,6 +254,14 @@ impl Bench<'_> {
         sleep_until(start + span).await;
         self.phases.end("main");
         block_at
+    }
+
+    async fn reorganize(&mut self, options: &Options) -> Option<reorganization::Reorganization> {
+        let makers = [vec![self.cast.spared_builders.start], vec![self.cast.reorganizer()]];
+        match options.reorganizes {
+            true => Some(reorganization::run(self, Undone::Emptied, makers, drop).await),
+            false => None,
+        }
     }
 }
 

@@ -341,12 +341,20 @@ impl<'a> Merger<'a> {
         })
     }
 
-    /// Tips must only advance, but the script itself sets the first builder back. So its tips from
+    /// Tips must only advance, but the script itself sets one builder back. So its tips from
     /// then until it has passed its old height are left out. Any other step back stays in.
     fn omit_own_rewind(&self, events: &mut Vec<(u64, Event)>) {
+        let chosen = self.findings.iter().find_map(|finding| match finding {
+            Finding::Reorganizer(node) => Some(*node),
+            _ => None,
+        });
+        let reorganizer = if self.script.hostility.is_some() { chosen } else { Some(0) };
         let mut rewind = Rewind::default();
         events.retain(|(at_us, event)| {
-            let Event::Tip { node: 0, hash, .. } = event else { return true };
+            let Event::Tip { node, hash, .. } = event else { return true };
+            if Some(*node) != reorganizer {
+                return true;
+            }
             let Some(&Block { height, .. }) = self.blocks.get(hash) else { return true };
             !rewind.explains(height, self.script.may_rewind(*at_us))
         });

@@ -90,7 +90,7 @@ impl Script {
         (0..self.length().as_secs()).filter(is_due).map(Duration::from_secs)
     }
 
-    /// Whether the script may have set the first builder back at this time.
+    /// Whether the script may have set its builder back at this time.
     pub(super) fn may_rewind(&self, at_us: u64) -> bool {
         let now = Duration::from_micros(at_us);
         self.reorg_at.is_some_and(|at| (at..at + REORG_REACH).contains(&now))
