@@ -250,6 +250,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 |---|---|
 | [12,000 nodes](full-size.md) | The storm needs more cores than could be had, and five builders' couriers were too many for one machine's network. The courier held, and gossip did not. |
 | [Where the lines went](where-the-lines-went.md) | The redesigns were meant to shrink the code, and it grew from 52,051 lines to 64,118. The entry counts each job, and lists the new names. |
+| [A director that waits for nobody](director.md) | The lab's director stalled when rescues were late, and its fill and reorganization hung on slow nodes. It now hears only of changes, asks the quickest builders, and names those that lacked a rescue. |
 | [Rehearsals with every fault](rehearsals-with-faults.md) | The faults are scheduled and checked. The storm fills a host of 52 relays, and 32 fit. |
 | [The run of 12,000](run-of-12000.md) | Nothing was late when calm. In the storm eleven slow builders fell behind and stayed there, so most packages were late. It lists what must change. |
 | [The second run of 12,000](second-run-of-12000.md) | What it was to answer, and what was mended in its judges. |

@@ -1,6 +1,7 @@
 //! Has the builders make blocks, and judges the rescues' deadlines by them.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,25 +25,27 @@ const TURN_PATIENCE: Duration = Duration::from_secs(5);
 /// passed over by the schedule, and asking makes every run meet its blocks at the same moments.
 pub(super) struct Miner {
     run: Arc<Run>,
-    builders: Vec<usize>,
+    builders: Range<usize>,
+    /// It invalidates blocks, and so is never asked.
+    reorganizer: usize,
     turns: usize,
 }
 
 impl Miner {
     pub(super) fn new(run: &Arc<Run>, cast: &Cast) -> Self {
-        let builders = (cast.spared_builders.start..cast.reorganizer()).collect();
-        Self { run: run.clone(), builders, turns: 0 }
+        let (builders, reorganizer) = (cast.spared_builders.clone(), cast.reorganizer());
+        Self { run: run.clone(), builders, reorganizer, turns: 0 }
     }
 
-    /// For the reorganizer, which invalidates blocks.
-    pub(super) fn pass_over(&mut self, builder: usize) {
-        self.builders.retain(|other| *other != builder);
+    pub(super) fn set_reorganizer(&mut self, builder: usize) {
+        self.reorganizer = builder;
     }
 
     /// Makes a block on the longest chain, and returns once it is in the ledger, or cannot be had.
     pub(super) async fn mine(&mut self) {
         let run = &*self.run;
-        let running = self.builders.iter().copied().filter(|it| run.nodes[*it].is_running());
+        let honest = self.builders.clone().filter(|builder| *builder != self.reorganizer);
+        let running = honest.filter(|builder| run.nodes[*builder].is_running());
         let Some(in_turn) = running.clone().cycle().nth(self.turns) else { return };
         self.turns += 1;
         let height = self.height().await;

@@ -60,7 +60,7 @@ pub(super) async fn run(
         eprintln!("{} makes the new branch", name(new));
         note(new);
         bench.wallets.set_reorganizer(new);
-        bench.miner.pass_over(new);
+        bench.miner.set_reorganizer(new);
         // From here on the reorganizer is no honest builder, for the timed ordinary traffic either.
         run.watchlist().set_running(new, false, run.now_us());
         Ok::<_, AttackError>((branch.rival(&client(new)).await?, tip, new))
