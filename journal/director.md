@@ -11,11 +11,11 @@ A late rescue stays open for 35 s, so 45 a second keep about 1,500 open.
 Forty scripted posts reproduced it. Eleven lacked every rescue, and each sent 21 rounds in which nothing changed, which is 0.21 s of news. Every round covered every rescue, as a slow builder's do.
 These are single runs of the test build, on four busy cores.
 
-| Open rescues | Before: elapsed; CPU, s | After |
-|--:|--:|--:|
-| 300 | 0.24; 0.22 | NEW300 |
-| 1,500 | 2.9; 4.6 | NEW1500 |
-| 20,000 | 64; 112 | NEW20000 |
+| Open rescues | Elapsed; CPU, s |
+|--:|--:|
+| 300 | 0.24; 0.22 |
+| 1,500 | 2.9; 4.6 |
+| 20,000 | 64; 112 |
 
 So it fell behind for good at a few hundred, and its own lateness then kept more open.
 
@@ -48,6 +48,7 @@ Builder 7 made the old branch and builder 0 the new, whatever their state. Now t
 The 124 double spends go in one call, where each took its own. The blocks are the same. The merge excuses the step back of the builder that the director names, in place of builder 0's.
 
 The reorganizer is not counted for the reorganization's rescues. That used to leave out a slow builder, and now leaves out a quick one.
+In the first small run the closing block came on the old branch, so the seventh only drew level, and nobody switched for 22 s. The reorganizer now adds a block at once in that case.
 A builder that stalls after it has won is not replaced, since a second step back would need a second excuse.
 
 ## The fill

@@ -87,9 +87,13 @@ pub(super) async fn run(
         let decided = Instant::now();
         report.has_run = true;
         let spared = Vec::from_iter(spared.into_iter().map(client));
-        if let Ok(Ok(())) = timeout(SWITCH_PATIENCE, await_tip(&spared, tip)).await {
-            report.switch_s = decided.elapsed().as_secs_f64();
-        }
+        let switch = async {
+            await_tip(&spared, tip)
+                .await
+                .map_or(f64::INFINITY, |()| decided.elapsed().as_secs_f64())
+        };
+        let (switch_s, ()) = tokio::join!(timeout(SWITCH_PATIENCE, switch), outgrow(bench));
+        report.switch_s = switch_s.unwrap_or(f64::INFINITY);
     }
     // Rescues that are late must not hold up those that follow.
     _ = timeout_at(start + SWITCH_PATIENCE, bench.wallets.await_all()).await;
