@@ -98,7 +98,7 @@ impl ReadAhead {
         match message {
             Message::Courier(CourierMessage::Offer(_, txs)) => add(txs),
             Message::Courier(CourierMessage::Batch(offers) | CourierMessage::Herd(offers))
-            | Message::Carry(CarryMessage::Herd(offers)) => {
+            | Message::Carry(CarryMessage::Herd(offers) | CarryMessage::Payments(_, offers)) => {
                 offers.iter().for_each(|(_, txs)| add(txs));
             }
             Message::Gossip(

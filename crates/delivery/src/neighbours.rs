@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferro_relay::Budget;
+use ferro_wire::carry::Request;
 use ferro_wire::courier::BuilderSet;
 use ferro_wire::{LinkId, Moment};
 use rand::Rng;
@@ -40,12 +41,14 @@ pub(crate) struct Neighbours {
     direct: BTreeMap<BuilderSet, (LinkId, Moment)>,
     /// The links that have been given requests, which alone may bring replies.
     replies: BTreeMap<LinkId, Budget>,
+    /// The links of any kind whose other ends know [summaries](ferro_wire::carry::Finding::Summary).
+    pub summing: BTreeSet<LinkId>,
     for_payments: Option<Term>,
     /// The last one of those to fail, which is not chosen next.
     failed: Option<LinkId>,
     /// The last that were first with a package's receipts, latest first.
     quickest: Links,
-    /// See [`Request::turn`](ferro_wire::carry::Request::turn).
+    /// See [`Request::turn`].
     pub turn: u8,
     payments_in_turn: Option<Budget>,
 }
@@ -72,6 +75,7 @@ impl Neighbours {
 
     pub fn remove(&mut self, link: LinkId) {
         self.strangers.remove(&link);
+        self.summing.remove(&link);
         if self.replies.remove(&link).is_some() {
             self.peers.retain(|(_, other)| *other != link);
             self.direct.retain(|_, (other, _)| *other != link);
@@ -82,6 +86,11 @@ impl Neighbours {
     /// Whether this link may bring a reply of this size.
     pub fn admits_reply(&mut self, link: LinkId, bytes: u64, now: Moment) -> bool {
         self.replies.get_mut(&link).is_some_and(|budget| budget.try_spend(bytes, now))
+    }
+
+    /// A request as the other end of this link can read it.
+    pub fn fit(&self, request: Request, link: LinkId) -> Request {
+        Request { wants_summary: request.wants_summary && self.summing.contains(&link), ..request }
     }
 
     /// A builder's heartbeat has come, perhaps on the courier's `link` to it.

@@ -61,6 +61,22 @@ pub(crate) struct Parcel {
     pub answered_at: Moment,
     pub searched_at: Option<Moment>,
     pub attempt: Option<Box<Attempt>>,
+    /// Present while a payment does without most builders' own answers.
+    pub summary: Option<Box<Summary>>,
+    /// Until when those are waited for, once it no longer does.
+    pub gathering_until: Moment,
+}
+
+/// What the builder that a payment has entered by says of the others.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Summary {
+    /// That builder, and those that it has named. Both are empty until it has.
+    pub entry: BuilderSet,
+    pub named: BuilderSet,
+    pub at: Moment,
+    /// Those of them that are asked, and whether enough have borne it out.
+    pub witnesses: BuilderSet,
+    pub is_borne_out: bool,
 }
 
 /// Each builder's last answer.
@@ -143,6 +159,11 @@ impl Parcel {
         self.attempt.as_ref().is_some_and(|attempt| attempt.postponed != 0)
     }
 
+    /// The builders that hold it by a summary alone.
+    pub fn summed_up(&self) -> BuilderSet {
+        self.summary.as_ref().map_or(0, |summary| summary.named & !self.answers.given)
+    }
+
     /// The builders that owe an answer.
     pub fn silent(&self) -> BuilderSet {
         self.attempt.as_ref().map_or(0, |attempt| attempt.silent)
@@ -221,7 +242,7 @@ impl Answers {
                 is_news = self.refusals.insert(builder, *refusal, has_room, at);
             }
             Finding::Holding => self.refusals.remove(builder),
-            Finding::Lacking | Finding::Lost | Finding::Hint => {}
+            Finding::Lacking | Finding::Lost | Finding::Hint | Finding::Summary(_) => {}
         }
         if is_signed {
             self.refusals.note_carried(builder);

@@ -1,8 +1,9 @@
-//! Statuses that wait for the disk.
+//! Statuses that wait for the disk, or for receipts.
 
 use ferro_chain::Txid;
 use ferro_relay::heartbeats::HOLD;
 use ferro_wire::Moment;
+use ferro_wire::courier::ParcelId;
 
 use super::held_firings::FIRING_WAIT;
 use super::reconciler::Reconciler;
@@ -43,6 +44,7 @@ enum Awaited {
     Firing(Txid, Submitter),
     /// With the key of its record state.
     Climb(u64),
+    Receipts(ParcelId),
 }
 
 impl Awaited {
@@ -53,6 +55,7 @@ impl Awaited {
                 reconciler.awaits_firing((txid, owner), now).then_some(now + FIRING_WAIT)
             }
             Self::Climb(key) => reconciler.records.store.climb_wait(key, now),
+            Self::Receipts(_) => Some(Moment::NEVER),
         }
     }
 }
@@ -76,6 +79,23 @@ impl HeldQuestions {
         let until = until.min(query.until);
         self.held.extend((now < until).then_some((awaited, StatusQuery { until, ..query })));
         now < until
+    }
+
+    pub(super) fn hold_for_receipts(
+        &mut self,
+        query: StatusQuery,
+        parcel: ParcelId,
+        until: Moment,
+    ) {
+        self.held.push((Awaited::Receipts(parcel), StatusQuery { until, ..query }));
+    }
+
+    pub(super) fn handle_gathered(&mut self, parcel: ParcelId) {
+        for (awaited, query) in &mut self.held {
+            if matches!(awaited, Awaited::Receipts(other) if *other == parcel) {
+                query.until = Moment::START;
+            }
+        }
     }
 
     /// Takes those that are to be asked again.

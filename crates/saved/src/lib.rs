@@ -109,6 +109,7 @@ use ferro_delivery::{News, Receipts, Tally};
 use ferro_pool::blockers::Subject;
 use ferro_pool::{Change, Pool, SignatureCheck};
 use ferro_relay::heartbeats::Round;
+use ferro_wire::courier::ParcelId;
 use ferro_wire::{Clock, Moment};
 
 pub use account::{Allowance, QuotaFull, Submitter, Usage};
@@ -470,6 +471,16 @@ impl Saved {
             self.held_events.firings.show((query.txid, answer.status.submitter), &self.reconciler);
         }
         is_held
+    }
+
+    /// Keeps a question while the receipts of this parcel are gathered.
+    pub fn hold_for_receipts(&mut self, query: StatusQuery, parcel: ParcelId, until: Moment) {
+        self.held_queries.hold_for_receipts(query, parcel, until);
+    }
+
+    /// They have all come.
+    pub fn handle_gathered(&mut self, parcel: ParcelId) {
+        self.held_queries.handle_gathered(parcel);
     }
 
     /// The held questions that need wait no longer.

@@ -42,6 +42,10 @@ pub enum CarryMessage {
     /// From one builder to another: packages of a [herd](crate::courier::CourierMessage::Herd) that its pool has taken,
     /// or rescues that the other has missed. They get no answer.
     Herd(Offers),
+    /// From one builder to another: a batch of the payments that it [sums up](Request::wants_summary), with its number.
+    Payments(u64, Offers),
+    /// The answer to the batch of that number. Bit `n` says that the pool has its payment `n`.
+    Taken(u64, u64),
 }
 
 /// What a node wants of some builders.
@@ -59,6 +63,8 @@ pub struct Request {
     pub is_wide: bool,
     /// Whether the asker's notices are to come back this way from now on.
     pub subscribes: bool,
+    /// Whether the builder that a payment enters by may answer for the others with a [summary](Finding::Summary).
+    pub wants_summary: bool,
     /// Picks the builder that passes it on. The source picks another when that fails.
     pub turn: u8,
     /// Higher goes first among the requests of one link. Each carrier lowers it for a busy neighbour.
@@ -93,6 +99,8 @@ pub enum Finding {
     Lost,
     /// Unasked: it was not held, and it or what stood in its way has come or gone.
     Hint,
+    /// These others have told the builder that they have taken it. They do not sign, and give no notice.
+    Summary(BuilderSet),
 }
 
 /// One builder's findings for one asker. They prove nothing until [`is_genuine`](Self::is_genuine) has passed.
@@ -125,8 +133,20 @@ impl Request {
 
     /// Anything else that starts at this node, for one builder to pass on.
     pub fn patient(wanted: BuilderSet, body: Body) -> Self {
-        let (path, asker, is_urgent, is_wide, subscribes, turn) = Default::default();
-        Self { path, asker, wanted, is_urgent, is_wide, subscribes, turn, rank: u8::MAX, body }
+        let (path, asker, is_urgent, is_wide, subscribes, wants_summary, turn) = Default::default();
+        let rank = u8::MAX;
+        Self {
+            path,
+            asker,
+            wanted,
+            is_urgent,
+            is_wide,
+            subscribes,
+            wants_summary,
+            turn,
+            rank,
+            body,
+        }
     }
 
     /// The same request, for a carrier without a courier to pass on by all its links.
@@ -145,7 +165,7 @@ impl Request {
             && if self.is_urgent { self.is_wide } else { self.subscribes }
     }
 
-    fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
+    fn read(reader: &mut Reader<'_>, wants_summary: bool) -> Result<Self, WireError> {
         let (path, asker) = (read_path(reader)?, reader.u64()?);
         let wanted = BuilderSet::from_le_bytes(reader.array()?);
         let (is_urgent, is_wide, subscribes) = (reader.flag()?, reader.flag()?, reader.flag()?);
@@ -154,7 +174,18 @@ impl Request {
             false => Body::Parcel(ParcelId::read(reader)?, read_parcel(reader)?),
             true => Body::Questions(reader.list(MAX_ASKED, Question::read)?.into()),
         };
-        Ok(Self { path, asker, wanted, is_urgent, is_wide, subscribes, turn, rank, body })
+        Ok(Self {
+            path,
+            asker,
+            wanted,
+            is_urgent,
+            is_wide,
+            subscribes,
+            wants_summary,
+            turn,
+            rank,
+            body,
+        })
     }
 
     fn write<'w, W: Writer>(&self, writer: &'w mut W) -> &'w mut W {
@@ -225,9 +256,16 @@ impl Statement {
         params.is_signed_by(self.builder, &Self::signed_bytes(self.root()), &self.signature)
     }
 
+    /// Whether only a node with [that feature](crate::peers::Features::SUMMARIES) can read it.
+    pub fn has_summary(&self) -> bool {
+        self.findings.iter().any(|(_, finding)| matches!(finding, Finding::Summary(_)))
+    }
+
     /// Whether it says only that parcels are held, so that nobody has to act on it.
     pub fn is_all_well(&self) -> bool {
-        self.findings.iter().all(|(_, finding)| *finding == Finding::Holding)
+        self.findings
+            .iter()
+            .all(|(_, finding)| matches!(finding, Finding::Holding | Finding::Summary(_)))
     }
 
     fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
@@ -242,6 +280,7 @@ impl Statement {
                 2 => Ok((key, Finding::Refused(reader.u64()?, read_refusal(reader)?))),
                 3 => Ok((key, Finding::Lost)),
                 4 => Ok((key, Finding::Hint)),
+                5 => Ok((key, Finding::Summary(BuilderSet::from_le_bytes(reader.array()?)))),
                 _ => Err(WireError::Invalid("finding")),
             }
         })?;
@@ -259,6 +298,7 @@ impl Statement {
             Finding::Lacking => writer.u64(key.0).u8(1),
             Finding::Lost => writer.u64(key.0).u8(3),
             Finding::Hint => writer.u64(key.0).u8(4),
+            Finding::Summary(builders) => writer.u64(key.0).u8(5).bytes(&builders.to_le_bytes()),
             Finding::Refused(digest, refusal) => {
                 write_refusal(writer.u64(key.0).u8(2).u64(*digest), refusal)
             }
@@ -269,21 +309,25 @@ impl Statement {
 impl CarryMessage {
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         Ok(match reader.u8()? {
-            0 => Self::Request(Box::new(Request::read(reader)?)),
+            kind @ (0 | 3) => Self::Request(Box::new(Request::read(reader, kind == 3)?)),
             1 => Self::Reply(read_path(reader)?, Arc::new(Statement::read(reader)?)),
             2 => Self::Herd(read_offers(reader)?),
+            4 => Self::Payments(reader.u64()?, read_offers(reader)?),
+            5 => Self::Taken(reader.u64()?, reader.varint()?),
             kind => return Err(WireError::UnknownKind(kind)),
         })
     }
 
     pub(crate) fn write(&self, writer: &mut impl Writer) {
         match self {
-            Self::Request(request) => request.write(writer.u8(0)),
+            Self::Request(request) => request.write(writer.u8(3 * u8::from(request.wants_summary))),
             Self::Reply(path, statement) => statement
                 .write_unsigned(write_path(writer.u8(1), path))
                 .list(&statement.siblings, |writer, sibling| writer.bytes(&sibling.0))
                 .bytes(&statement.signature),
             Self::Herd(offers) => write_offers(writer.u8(2), offers),
+            Self::Payments(number, offers) => write_offers(writer.u8(4).u64(*number), offers),
+            Self::Taken(number, taken) => writer.u8(5).u64(*number).varint(*taken),
         };
     }
 }

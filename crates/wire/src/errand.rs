@@ -87,7 +87,8 @@ impl Errand {
             },
             Message::Carry(CarryMessage::Herd(_)) => Self::Rescues,
             Message::Carry(CarryMessage::Reply(_, it)) if it.is_urgent => Self::UrgentAnswers,
-            Message::Carry(CarryMessage::Reply(..)) => Self::Answers,
+            Message::Carry(CarryMessage::Payments(..)) => Self::Payments,
+            Message::Carry(CarryMessage::Reply(..) | CarryMessage::Taken(..)) => Self::Answers,
         }
     }
 }

@@ -53,8 +53,10 @@ impl Features {
     pub const FEED: Self = Self(1);
     /// Builders [pass herds on](crate::courier::CourierMessage::Herd).
     pub const HERDS: Self = Self(2);
+    /// One builder may [sum up](crate::carry::Finding::Summary) the others' answers about a payment.
+    pub const SUMMARIES: Self = Self(4);
     /// All that this program has.
-    pub const ALL: Self = Self(Self::FEED.0 | Self::HERDS.0);
+    pub const ALL: Self = Self(Self::FEED.0 | Self::HERDS.0 | Self::SUMMARIES.0);
 
     /// Whether all of `other` are among these.
     pub fn contains(self, other: Self) -> bool {

@@ -166,6 +166,7 @@ impl Traitor {
         let request = match message {
             CarryMessage::Request(request) => request,
             CarryMessage::Herd(_) => return false,
+            CarryMessage::Payments(..) | CarryMessage::Taken(..) => return true,
             CarryMessage::Reply(_, statement) => {
                 return self.liar.is_some() || statement.is_all_well();
             }

@@ -3,21 +3,26 @@
 use std::hash::{Hash, Hasher};
 use std::iter::once;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::{Query, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use ferro_chain::{Tx, Txid};
-use ferro_node::{Ending, Event, EventKind, Label, Submitter};
+use ferro_node::{Call, Ending, Event, EventKind, Label, Submitter};
 use ferro_rpc::auth::Pass;
 use ferro_rpc::events::{self, Filter, PIECE_BYTES, Pieces, whole};
+use futures_util::StreamExt;
 use serde_json::{Value, json};
 
 use super::Backend;
 use super::json::refusal::Refusal;
 use super::json::spend::Spend;
+
+/// An open stream tells the node this often that it [listens](Call::Listen).
+const REMINDERS_APART: Duration = Duration::from_secs(120);
 
 /// The node's latest events. The main loop appends to it.
 pub type EventLog = events::EventLog<Logged>;
@@ -141,7 +146,15 @@ pub(super) async fn stream(
     Query(filter): Query<Filter>,
     headers: HeaderMap,
 ) -> Response {
-    backend.events.stream(&headers, filter.for_client(pass), backend.stopping.clone())
+    let response =
+        backend.events.stream(&headers, filter.for_client(pass), backend.stopping.clone());
+    let remind = async move {
+        while backend.node.call(Call::Listen).await.is_ok() {
+            tokio::time::sleep(REMINDERS_APART).await;
+        }
+        std::future::pending::<()>().await
+    };
+    response.map(|body| Body::from_stream(body.into_data_stream().take_until(remind)))
 }
 
 fn all_but_rivals(event: &Event) -> Value {

@@ -8,17 +8,18 @@ use std::time::Duration;
 
 use ferro_chain::BuilderKey;
 use ferro_relay::intake::receiving_ops;
-use ferro_relay::{Budget, Outbox, childless};
+use ferro_relay::{Budget, childless};
 use ferro_wire::carry::{Body, Finding, Key, MAX_HOPS, RENEWALS_RANK, Request, digest_of};
-use ferro_wire::courier::{Answer, Question, start_of};
+use ferro_wire::courier::{Answer, BuilderSet, Question, start_of};
 use ferro_wire::{LinkId, Message, Moment};
 
 use super::excess::Excess;
 use super::judge::{Judge, NAME_OPS, Offer};
 use super::mesh::Mesh;
+use super::payments::{Batch, Entered, Taking};
 use super::signer::{Address, Signer};
 use super::watches::{Watch, Watches};
-use crate::builders::FEW;
+use crate::builders::{FEW, is_most};
 use crate::carrier::{REQUEST_OPS, blameless, is_pooled, origin_of, paid_bytes, priority_of};
 use crate::contents::{MAX_REQUEST_BYTES, question_about, request_bytes};
 use crate::context::Context;
@@ -53,6 +54,8 @@ const BATCH: (Duration, usize) = (Duration::from_millis(50), 16);
 pub(crate) struct Exchange {
     pub signer: Signer,
     pub mesh: Mesh,
+    pub entered: Entered,
+    pub taking: Taking,
     passed: [Budget; 2],
     unpaid: Budget,
     asked_on: Budget,
@@ -79,6 +82,8 @@ impl Exchange {
         Self {
             mesh: Mesh::new(ferro_relay::heartbeats::bit_of(key.index())),
             signer: Signer::new(key, epoch),
+            entered: Entered::new(epoch),
+            taking: Taking::default(),
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),
             unpaid: Budget::new(UNPAID_BYTES.0, UNPAID_BYTES.1, now),
             asked_on: Budget::new(ASKED_ON.0, ASKED_ON.1, now),
@@ -174,7 +179,7 @@ impl Exchange {
         neighbours: &Neighbours,
         cx: &mut Context<'_>,
     ) {
-        let Some((link, request)) = offer.origin.link().zip(offer.request) else { return };
+        let Some((link, mut request)) = offer.origin.link().zip(offer.request) else { return };
         let (Watch::Carried { key, .. }, Body::Parcel(_, txs)) = (offer.watch, &request.body)
         else {
             return;
@@ -200,12 +205,58 @@ impl Exchange {
                 && self.unpaid.left(cx.now) > UNPAID_BYTES.1 / 2;
             (is_outbid && (request.rank > 0 || is_spare)).then_some(Ground::Unpaid)
         };
-        self.answer(link, &request, [(key, finding)]);
+        // A replay is never summed up, so it leaves a watch at every builder, and none passes it on again.
+        let is_new = finding == Finding::Holding && offer.paid_sat.is_some_and(|sat| sat > 0);
+        match is_new.then(|| self.sum_up((link, &request), key, neighbours, cx)).flatten() {
+            Some(builders) => request.wanted &= !builders,
+            None => self.answer(link, &request, [(key, finding)]),
+        }
         let paid = paid_bytes(&request, offer.paid_sat.unwrap_or(0));
         let is_paid = paid > 0 && (!request.is_urgent || paid >= offer.bytes);
         if is_paid || !self.is_of_a_flood(link, &request, cx) {
             self.tell_others(link, *request, ground, neighbours, cx);
         }
+    }
+
+    /// Puts a payment into the next batch, if its source asks for that and most builders can have it so. Returns those.
+    fn sum_up(
+        &mut self,
+        (link, request): (LinkId, &Request),
+        key: Key,
+        neighbours: &Neighbours,
+        cx: &mut Context<'_>,
+    ) -> Option<BuilderSet> {
+        let Body::Parcel(_, txs) = &request.body else { return None };
+        if !request.wants_summary
+            || request.is_urgent
+            || self.mesh.is_narrow
+            || !is_pooled(txs, cx.pool)
+        {
+            return None;
+        }
+        // Those that must pass it on further get it as any other parcel.
+        let mut links = self.mesh.shares(self.mesh.wanted_by(request, cx.now), neighbours);
+        let direct = Vec::from_iter(neighbours.builders(request.wanted));
+        links.retain(|way| direct.contains(way) && neighbours.summing.contains(&way.1));
+        let builders = links.iter().map(|(bit, _)| bit).sum();
+        let (budget, cost) =
+            (&mut self.passed[0], links.len() as u64 * request_bytes(&request.body));
+        let address = Address { link, path: request.path.clone() };
+        let is_summed = is_most(builders, self.mesh.all)
+            && budget.left(cx.now) >= cost
+            && self.entered.gather(request, (key, address), &links);
+        is_summed.then(|| {
+            budget.spend(cost, cx.now);
+            self.passed_on += 1;
+            builders
+        })
+    }
+
+    /// Answers a fellow's batch, if that is done. By our own link to it, the answer shares the packet of our next batch.
+    pub fn answer_batch(&mut self, batch: Option<Batch>, neighbours: &Neighbours) {
+        let Some(batch) = batch else { return };
+        let (_, link) = neighbours.builders(batch.from.0).next().unwrap_or(batch.from);
+        self.batch.push((link, batch.answer().into()));
     }
 
     /// Counts an unpaid request, and returns whether the other builders are to be spared it.
@@ -277,7 +328,7 @@ impl Exchange {
         let is_urgent = request.is_urgent && (request.is_wide || !self.mesh.is_strained);
         let shares = self.mesh.shares(self.mesh.wanted_by(request, cx.now), neighbours);
         for (wanted, link) in shares.into_iter().filter(|_| request.path.len() <= MAX_HOPS) {
-            let request = Request { wanted, is_urgent, ..request.clone() };
+            let request = Request { wanted, is_urgent, wants_summary: false, ..request.clone() };
             self.send(link, request.into(), is_urgent, cx);
         }
     }
@@ -292,15 +343,25 @@ impl Exchange {
     }
 
     pub(super) fn poll_patient(&self) -> Moment {
-        let batch_at = if self.batch.is_empty() { Moment::NEVER } else { self.next_batch_at };
-        self.signer.due_at(false).min(batch_at)
+        self.signer.due_at(false).min(self.batch_at()).min(self.entered.poll_timeout())
     }
 
-    pub(super) fn send_patient(&mut self, watches: &Watches, outbox: &mut Outbox, now: Moment) {
-        self.signer.sign(false, watches, outbox, now);
-        if !self.batch.is_empty() && self.next_batch_at <= now {
+    fn batch_at(&self) -> Moment {
+        if self.batch.is_empty() && !self.entered.is_waiting() {
+            Moment::NEVER
+        } else {
+            self.next_batch_at
+        }
+    }
+
+    pub(super) fn send_patient(&mut self, judge: &mut Judge, cx: &mut Context<'_>) {
+        self.entered.tell(self.mesh.all, &mut self.signer, judge, cx);
+        let (outbox, now) = (&mut *cx.outbox, cx.now);
+        self.signer.sign(false, &judge.watches, outbox, now);
+        if self.batch_at() <= now {
             self.batch.sort_by_key(|(link, _)| *link);
             let links = self.batch.chunk_by(|one, other| one.0 == other.0).count();
+            let links = links.max(self.entered.send(outbox, now));
             self.next_batch_at = now
                 + BATCH.0
                     * if self.mesh.is_recovering { 6 } else { 1 + u32::from(links > BATCH.1) };

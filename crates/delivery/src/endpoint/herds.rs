@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -112,20 +113,29 @@ impl Herds {
     pub(super) fn send(&mut self, parcels: Offers, links: &[LinkId], cx: &mut Context<'_>) {
         let mut parcels = parcels.into_iter().peekable();
         while parcels.peek().is_some() {
-            let (mut count, mut bytes) = (0, 0);
-            let mut fits = |(_, txs): &(ParcelId, Arc<[Tx]>)| {
-                let more = (count + txs.len(), bytes + parcel_cost_bytes(txs.iter()));
-                let fits = count == 0 || more.0 <= MAX_BATCH_TXS && more.1 <= BATCH_BYTES;
-                (count, bytes) = if fits { more } else { (count, bytes) };
-                fits
-            };
-            let batch = Vec::from_iter(std::iter::from_fn(|| parcels.next_if(&mut fits)));
+            let batch = next_batch(&mut parcels, |(_, txs)| txs);
+            let count: usize = batch.iter().map(|(_, txs)| txs.len()).sum();
+            let bytes: u64 = batch.iter().map(|(_, txs)| parcel_cost_bytes(txs.iter())).sum();
             if count <= MAX_BATCH_TXS && self.budget.try_spend(bytes * links.len() as u64, cx.now) {
                 self.passed_on += batch.len() as u64;
                 links.iter().for_each(|to| cx.outbox.send(*to, CarryMessage::Herd(batch.clone())));
             }
         }
     }
+}
+
+/// Takes as many parcels as fit one message, and at least one.
+pub(super) fn next_batch<T>(
+    parcels: &mut Peekable<impl Iterator<Item = T>>,
+    txs_of: impl Fn(&T) -> &Arc<[Tx]>,
+) -> Vec<T> {
+    let (mut count, mut bytes) = (0, 0);
+    let mut fits = |parcel: &T| {
+        let (is_first, txs) = (count == 0, txs_of(parcel));
+        (count, bytes) = (count + txs.len(), bytes + parcel_cost_bytes(txs.iter()));
+        is_first || count <= MAX_BATCH_TXS && bytes <= BATCH_BYTES
+    };
+    Vec::from_iter(std::iter::from_fn(|| parcels.next_if(&mut fits)))
 }
 
 fn token_of(tx: &Tx) -> u64 {

@@ -61,13 +61,23 @@ impl Sender {
         }
     }
 
-    /// Sends a new parcel on its way. If that is through one carrier, returns it.
-    pub(super) fn send_first(&mut self, id: ParcelId, cx: &mut Context<'_>) -> Option<LinkId> {
+    /// Sends a new parcel on its way. If that is through one carrier, returns it. Every builder answers for one that
+    /// `is_heeded`.
+    pub(super) fn send_first(
+        &mut self,
+        id: ParcelId,
+        is_heeded: bool,
+        cx: &mut Context<'_>,
+    ) -> Option<LinkId> {
         self.stats.sent += 1;
         let carrier = self.neighbours.for_payment(&mut self.rng, cx.now);
         let mut request = self.offer(id, self.builders.others);
         request.is_urgent = self.parcels[&id].is_urgent;
         request.is_wide = request.is_urgent || self.may_be_split(cx.now);
+        request.wants_summary =
+            !request.is_wide && !is_heeded && carrier.is_some_and(|it| self.may_sum_up(it, cx.now));
+        let summary = request.wants_summary.then(Box::default);
+        self.parcels.entry(id).and_modify(|parcel| parcel.summary = summary);
         let budget = &mut self.first[usize::from(request.is_urgent)];
         if self.builders.own != 0 {
             self.for_builders.push(request);
@@ -205,7 +215,7 @@ impl Sender {
         self.send_lots(&renewals, RENEWALS_RANK, cx);
     }
 
-    fn send_lots(
+    pub(super) fn send_lots(
         &mut self,
         questions: &[(ParcelId, BuilderSet, Question)],
         rank: u8,
@@ -281,7 +291,11 @@ impl Sender {
     }
 }
 
-fn add<K: Copy + Ord>(queue: &mut FairQueue<K, BuilderSet>, id: K, builders: BuilderSet) {
+pub(super) fn add<K: Copy + Ord>(
+    queue: &mut FairQueue<K, BuilderSet>,
+    id: K,
+    builders: BuilderSet,
+) {
     if builders != 0 {
         queue.insert(id, builders | queue.get(id).unwrap_or(&0));
     }

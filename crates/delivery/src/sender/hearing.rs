@@ -104,7 +104,9 @@ impl Sender {
             let direct = parcel.answers.given & !parcel.answers.signed & bit;
             let is_overruled = direct != 0
                 && (!is_latest || is_linked && parcel.answered(bit, &self.vouchings, now)[1] != 0);
-            if is_of_this
+            if let Finding::Summary(named) = finding {
+                self.note_summary(id, [bit, *named], link, now);
+            } else if is_of_this
                 && !is_overruled
                 && (*finding == Finding::Hint || !parcel.answers.has_signed_since(builder, stamp))
             {
@@ -253,6 +255,7 @@ impl Sender {
             self.parcels.entry(id).and_modify(|parcel| parcel.quote_tries = (0, 0));
         }
         self.review_delivery(id, now);
+        self.review_summary(id, bit, carrier, now);
         if is_holding {
             self.refund_copy(id, bit);
         }

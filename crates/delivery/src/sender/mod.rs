@@ -2,8 +2,8 @@
 //! next way.
 //!
 //! This file takes parcels in and lets them go. `hearing` takes the builders' answers, `retries` follows up their
-//! silence, `steps` has the rounds, `carried` and `searching` make the requests to carriers, `receipts` tells wallets,
-//! and `tallies` ladders.
+//! silence, `steps` has the rounds, `carried` and `searching` make the requests to carriers, `summaries` spares most builders
+//! their answers about payments, `receipts` tells wallets, and `tallies` ladders.
 
 mod carried;
 mod hearing;
@@ -11,6 +11,7 @@ mod receipts;
 mod retries;
 mod searching;
 mod steps;
+mod summaries;
 mod tallies;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -30,6 +31,7 @@ use self::carried::{Asker, Doubt, FIRST_BYTES, QUESTIONS, RETRY_BYTES};
 pub use self::receipts::{BuilderRefusal, News, Receipts};
 use self::searching::Searching;
 use self::steps::Timers;
+use self::summaries::Summaries;
 use self::tallies::Tallies;
 pub use self::tallies::Tally;
 use crate::builders::Builders;
@@ -70,6 +72,7 @@ pub(crate) struct Sender {
     lacked: [[FairQueue<ParcelId, BuilderSet>; 2]; Prospect::ALL.len()],
     timers: Timers,
     tallies: Tallies,
+    pub summaries: Summaries,
     /// For payments and for packages, which must not be tied to each other.
     askers: [Asker; 2],
     /// These pairs are for the patient and the urgent.
@@ -138,6 +141,7 @@ impl Sender {
             lacked: Default::default(),
             timers: Timers::default(),
             tallies: Tallies::default(),
+            summaries: Summaries::default(),
             askers: Default::default(),
             first: [FIRST_BYTES; 2].map(budget),
             retries: Prospect::ALL.map(|_| RETRY_BYTES.map(budget)),
@@ -181,7 +185,7 @@ impl Sender {
         let least = if is_in_herd && is_crowded { 1 } else { self.builders.others.count_ones() };
         let lacks_courier = 2 * self.courier.links() < least as usize;
         if lacks_courier && self.permissions.packages_by_carrier {
-            self.send_first(id, cx);
+            self.send_first(id, true, cx);
         } else if !is_in_herd && self.permissions.packages_by_carrier && !self.is_answered(cx.now) {
             // A flooded builder reads a courier without credit so late that it may never earn any.
             let links = self.neighbours.for_package(cx.routes);
@@ -201,11 +205,11 @@ impl Sender {
         &mut self,
         id: ParcelId,
         contents: Contents,
-        is_new: bool,
+        (is_new, is_heeded): (bool, bool),
         cx: &mut Context<'_>,
     ) -> Option<Moment> {
         self.insert(id, contents, false, cx).filter(|_| is_new)?;
-        let carrier = self.send_first(id, cx);
+        let carrier = self.send_first(id, is_heeded, cx);
         self.begin_delivery(id, self.builders.others, carrier, cx.now);
         carrier.map(|_| cx.now + retries::first_wait(self.parcels[&id].is_urgent))
     }
@@ -336,7 +340,7 @@ impl Sender {
         self.lacked.iter_mut().flatten().for_each(|queue| _ = queue.remove(id));
         _ = Doubt::ALL.map(|doubt| self.asking.remove((doubt, id)));
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
-        parcel.is_told = false;
+        (parcel.is_told, parcel.summary) = (false, None);
         self.askers[usize::from(parcel.is_package)].parcels -= usize::from(!parcel.keys.is_empty());
         parcel.keys.drain(..).for_each(|key| _ = self.by_key.remove(&key));
     }

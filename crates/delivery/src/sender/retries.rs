@@ -144,6 +144,7 @@ impl Sender {
         if let Some(attempt) = parcel.attempt.take() {
             self.due.remove(&(attempt.due_at, id));
             parcel.is_new = false;
+            parcel.summary.take_if(|summary| !summary.is_borne_out);
         }
     }
 
@@ -153,7 +154,11 @@ impl Sender {
         let (is_new, mut attempt) = (parcel.is_new, **parcel.attempt.as_ref().expect("it is due"));
         if attempt.postponed != 0 {
             return self.follow_herd(id, attempt, now);
+        } else if let Some(until) = self.await_witnesses(id, attempt.began_at + STEP * TO_EACH, now)
+        {
+            return self.wait_until(until, id, attempt, now);
         }
+        let parcel = &self.parcels[&id];
         let silent = attempt.silent & !self.in_line_at(id, attempt.silent, now);
         let [direct, carried] = self.ways(id, silent, now);
         let (running, strained) =

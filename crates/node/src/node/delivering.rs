@@ -54,10 +54,11 @@ impl Node {
                 }
                 self.drive_delivery(|delivery, cx| delivery.keep_package(id, contents, is_new, cx));
             }
-            Effect::Payment { id, contents, is_new } => {
+            Effect::Payment { id, contents, is_new, is_heeded } => {
                 let payment = contents.txs.first().cloned();
-                let hidden_until = self
-                    .drive_delivery(|delivery, cx| delivery.keep_payment(id, contents, is_new, cx));
+                let hidden_until = self.drive_delivery(|delivery, cx| {
+                    delivery.keep_payment(id, contents, (is_new, is_heeded), cx)
+                });
                 if let Some((payment, until)) = payment.zip(hidden_until) {
                     self.gossip.hide((&payment, id), &self.pool, until, now);
                 }
@@ -84,6 +85,9 @@ impl Node {
     pub(super) fn pass_on_news(&mut self) {
         for change in self.delivery.take_majorities() {
             self.saved.handle_majority(change);
+        }
+        for parcel in self.delivery.take_gathered() {
+            self.saved.handle_gathered(parcel);
         }
         for news in self.delivery.take_news() {
             let builder = news.refusal.as_ref().map(|(builder, _)| *builder);

@@ -55,7 +55,7 @@ impl Node {
             false => !is_answered,
         };
         let mut context = Context {
-            is_delivered: &|id| 2 * self.delivery.receipts(id, now).holding > builders,
+            is_delivered: &|id| self.delivery.is_with_most(id, now),
             clock: self.clock,
             is_ready: self.is_relaying(),
             is_connecting: !trails_for.is_zero() && trails_for < BLOCK_FIRST,

@@ -150,6 +150,11 @@ impl Node {
         {
             return;
         }
+        if let Ok(Some(LocalStatus { parcel: Some(parcel), .. })) = status
+            && let Some(until) = self.delivery.want_receipts(parcel, self.clock.now)
+        {
+            return self.saved.hold_for_receipts(query, parcel, until);
+        }
         if let Ok(Some(LocalStatus { status, .. })) = &status
             && status.state == PackageState::Confirmed
         {

@@ -9,6 +9,7 @@ mod shapes;
 mod short_builders;
 mod sizes;
 mod starting;
+mod summaries;
 mod telling;
 mod twins;
 
@@ -97,7 +98,7 @@ fn receipts(rig: &mut Rig, tx: &Tx) -> (usize, usize) {
 }
 
 fn builders_at(rig: &mut Rig, host: usize, tx: &Tx) -> Builders {
-    let Reply::PackageStatus(Some(status)) = rig.ask(host, Call::PackageStatus(tx.txid())) else {
+    let Reply::PackageStatus(Some(status)) = rig.status(host, tx.txid()) else {
         panic!("it is saved")
     };
     status.builders

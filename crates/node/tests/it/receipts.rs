@@ -58,7 +58,7 @@ impl Star {
     /// How many the wallet is told to hold it after this long, and to refuse it.
     fn receipts_after(&mut self, millis: u64, tx: &Tx) -> (usize, usize) {
         run_ms(&mut self.rig, millis);
-        match self.rig.ask(self.wallet, Call::PackageStatus(tx.txid())) {
+        match self.rig.status(self.wallet, tx.txid()) {
             Reply::PackageStatus(Some(status)) if status.builders.asked => {
                 (status.builders.holding, status.builders.refusing.len())
             }

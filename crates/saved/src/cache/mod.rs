@@ -61,6 +61,8 @@ pub enum Effect {
         contents: Contents,
         /// Whether it has yet to leave this node.
         is_new: bool,
+        /// Whether its wallet has given it a label or a deadline.
+        is_heeded: bool,
     },
     /// Offer this to each builder until it has answered, although our chain may have settled it.
     Resend {
@@ -477,7 +479,9 @@ impl Cache {
             let (contents, is_new) = (new.contents(), is_news);
             self.effects.push_back(match new.record.kind().is_by_courier() {
                 true => Effect::Package { id, contents, is_new },
-                false => Effect::Payment { id, contents, is_new },
+                false => {
+                    Effect::Payment { id, contents, is_new, is_heeded: new.record.memo.is_some() }
+                }
             });
         }
         Some(id)

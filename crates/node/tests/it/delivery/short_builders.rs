@@ -48,7 +48,7 @@ fn watch(rig: &mut Rig, hostile: Range<usize>) -> Given {
                 Body::Parcel(_, txs) => (txs.to_vec(), false),
                 Body::Questions(_) => return true,
             },
-            CarryMessage::Reply(..) => return true,
+            _ => return true,
         };
         seen.borrow_mut()
             .extend(txs.into_iter().filter(|_| to == 0).map(|tx| (from, tx, is_batch)));

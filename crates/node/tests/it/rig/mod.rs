@@ -259,6 +259,18 @@ impl Rig {
         self.replies.remove(at.expect("the reply comes at once")).expect("it was found").1
     }
 
+    /// A payment's first status may wait this long for its receipts.
+    pub fn status(&mut self, host: usize, txid: ferro_chain::Txid) -> Reply {
+        let (id, end) =
+            (self.call(host, Call::PackageStatus(txid)), self.now + Duration::from_millis(1_501));
+        loop {
+            if let Some(at) = self.replies.iter().rposition(|(answered, _)| *answered == id) {
+                return self.replies.remove(at).expect("it was found").1;
+            }
+            self.turn(end).expect("the reply comes in time");
+        }
+    }
+
     /// The operator's order to go on from the tip that the node has.
     pub fn assume_ready(&mut self, host: usize) {
         let reply = self.ask(host, Call::AssumeReady(self.node(host).chain().tip().height));

@@ -32,7 +32,7 @@ pub enum Siege {
         /// Its links with these hosts are honest.
         companions: Vec<usize>,
     },
-    /// It hears and answers as usual, and passes on no package and no request.
+    /// It hears and answers as usual, and passes on no package and no request. Its summaries say that it has.
     Swallowing,
     /// Its links with the hosts under this number carry neither gossip nor requests nor their replies.
     CutFrom {
@@ -113,7 +113,13 @@ impl Host {
                 empty_batch_if(way == Way::Out, message);
                 // Builders pass requests on by their couriers' links too.
                 let is_swallowed = match message {
-                    Message::Carry(carried) => !matches!(carried, CarryMessage::Reply(..)),
+                    // The others take an empty batch whole, so its summaries name them all.
+                    Message::Carry(CarryMessage::Payments(_, offers)) if way == Way::Out => {
+                        offers.iter_mut().for_each(|(_, txs)| *txs = [].into());
+                        false
+                    }
+                    Message::Carry(CarryMessage::Reply(..) | CarryMessage::Taken(..)) => false,
+                    Message::Carry(_) => true,
                     _ => is_package,
                 };
                 is_swallowed && way == Way::Out
