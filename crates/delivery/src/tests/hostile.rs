@@ -369,7 +369,7 @@ fn a_rescue_does_not_wait_behind_what_a_reorganization_has_revived() {
 fn a_rescue_does_not_wait_behind_payments_that_gossip_has_delivered_after_all() {
     let fall_back = |network: &mut Network| {
         for (id, contents) in burst(network, 256) {
-            network.drive(|sender, cx| sender.keep_payment(id, contents, true, cx));
+            network.drive(|sender, cx| sender.keep_payment(id, contents, (true, false), cx));
         }
         while network.sender.stats.payments_by_courier < 256 {
             network.run_ms(1);

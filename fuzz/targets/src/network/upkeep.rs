@@ -48,6 +48,9 @@ impl World {
             Message::Carry(CarryMessage::Request(request)) => {
                 self.statement_for(request, choices).into()
             }
+            Message::Carry(CarryMessage::Payments(number, _)) => {
+                CarryMessage::Taken(*number, choices.number()).into()
+            }
             Message::Heartbeat(HeartbeatMessage::Ask(nonce, _)) => {
                 self.heartbeat_for(*nonce, choices).into()
             }
@@ -143,6 +146,9 @@ impl World {
         match choices.below(12) {
             0 | 6 => checked(choices).into(),
             11 => CarryMessage::Herd(self.batch(choices)).into(),
+            10 if choices.flag() => {
+                CarryMessage::Payments(choices.number(), self.batch(choices)).into()
+            }
             _ => {
                 let request = self.request(choices);
                 self.statement_for(&request, choices).into()
@@ -166,7 +172,7 @@ impl World {
             true => Body::Questions(self.questions(choices).into()),
             false => Body::Parcel(parcel(choices), txs.into_iter().collect()),
         };
-        Request {
+        let request = Request {
             path: choices.list(MAX_HOPS + 1, |choices| choices.byte().into()).into(),
             wanted: choices.byte().into(),
             is_urgent: choices.flag(),
@@ -175,8 +181,10 @@ impl World {
             asker: choices.byte().into(),
             turn: choices.byte(),
             rank: choices.byte(),
+            wants_summary: false,
             body,
-        }
+        };
+        Request { wants_summary: request.turn % 2 == 1, ..request }
     }
 
     /// The third builder signs any finding.
