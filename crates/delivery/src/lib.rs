@@ -11,7 +11,8 @@
 //!
 //! A builder watches what it has answered, and gives notice when its pool changes its mind. Every few seconds it
 //! is asked about one or two parcels, and its answer says whether any notice has been missed. So one question keeps all
-//! its receipts standing, and without that they expire.
+//! its receipts standing, and without that they expire. Among many builders, only a few answer for a payment that
+//! nobody watches.
 
 mod builders;
 mod carrier;

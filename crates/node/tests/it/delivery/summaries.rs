@@ -121,7 +121,7 @@ fn a_quarter_of_the_builders_sign_false_summaries_in_vain() {
     let mut rig = start();
     lie(&mut rig, |_, _| true);
     for coin in 0..12 {
-        let tx = pay(&mut rig, coin, 500);
+        let tx = pay(&mut rig, coin, 250);
         assert!(coin > 0 || holders(&rig, &tx) == 1, "the control");
         run_ms(&mut rig, 5_000);
         assert_eq!(holders(&rig, &tx), MANY, "payment {coin}");
