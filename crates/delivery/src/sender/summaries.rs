@@ -33,7 +33,8 @@ const WATCHED_FOR: Duration = Duration::from_secs(600);
 pub(crate) struct Summaries {
     /// The payments whose witnesses are yet to be drawn.
     unchecked: Vec<ParcelId>,
-    /// Until when every payment gets all its receipts.
+    /// Since when and until when every payment gets all its receipts.
+    watched_since: Moment,
     watched_until: Moment,
     /// The payments whose answers have all been gathered, until the node takes them.
     pub gathered: Vec<ParcelId>,
@@ -49,19 +50,22 @@ impl Sender {
     /// Has every payment get all its receipts for a while, the open ones too.
     pub fn watch(&mut self, now: Moment) {
         if std::mem::replace(&mut self.summaries.watched_until, now + WATCHED_FOR) <= now {
-            self.timers.whole_round_at = now;
+            (self.summaries.watched_since, self.timers.whole_round_at) = (now, now);
             self.hurry_round();
         }
     }
 
     /// A wallet asks for a parcel's receipts. Returns until when it should wait for those that are being gathered.
     pub fn want_receipts(&mut self, id: ParcelId, now: Moment) -> Option<Moment> {
-        let parcel = self.parcels.get(&id).filter(|parcel| !parcel.is_urgent)?;
-        if is_most(parcel.summed_up(), self.builders.others) {
-            let builders = self.end_summary(id, now);
+        let summed_up = self.parcels.get(&id).filter(|parcel| !parcel.is_urgent)?.summed_up();
+        self.watch(now);
+        if summed_up != 0 {
+            // If a round has brought most answers, the rest must not cost each of many calls a wait of its own.
+            let is_new = is_most(summed_up, self.builders.others);
+            let builders =
+                self.end_summary(id, if is_new { now } else { self.summaries.watched_since });
             add(&mut self.asking, (Doubt::Grave, id), builders);
         }
-        self.watch(now);
         Some(self.parcels[&id].gathering_until).filter(|until| now < *until)
     }
 
@@ -203,11 +207,11 @@ impl Sender {
         self.ask_by_carrier(id, builders);
     }
 
-    /// Returns the builders to ask.
-    fn end_summary(&mut self, id: ParcelId, now: Moment) -> BuilderSet {
+    /// Returns the builders to ask. They are waited for as if that were done at `asked_at`.
+    fn end_summary(&mut self, id: ParcelId, asked_at: Moment) -> BuilderSet {
         let parcel = self.parcels.get_mut(&id).expect("it is a parcel");
         let builders = parcel.summed_up() & !self.builders.spared() & !self.builders.congested;
-        (parcel.summary, parcel.gathering_until) = (None, now + STEP);
+        (parcel.summary, parcel.gathering_until) = (None, asked_at + STEP);
         builders
     }
 

@@ -28,7 +28,7 @@ def pay(builders, wallet, coins):
     for tx in payments:
         wallet.sendrawtransaction(tx.hex)
         time.sleep(0.05)
-    promise(happens(lambda: all(it.holds(*payments) for it in builders), 10), "a payment took over 10 s")
+    promise(happens(lambda: all({tx.txid for tx in payments} <= set(it.getrawmempool()) for it in builders), 10), "a payment took over 10 s")
     return payments
 
 
