@@ -14,6 +14,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 |---|---|
 | [Carriers](carriers.md) | Any node carries a neighbour's parcel, builders sign for it, and one loop at its source retries. |
 | [One loop](one-loop.md) | A builder vouches for all its receipts at once, the courier and carriers share one ledger, and carriers copy only what pays. |
+| [One receipt for a payment](summaries.md) | The builder that a payment enters by sums up the others' answers, and four witnesses check that. Whoever looks gets all receipts. |
 | [Late payments](late-payments.md) | Builders read each other's payments among the rescues, which made both late. Payments now have their own share, the best go first, and renewals last. |
 | [A herd on a shared host](shared-hosts.md) | Gossip has its own verifiers. Where nodes share a host, each has one, at low priority. Holding gossip back lost. |
 | [Two shifts](shifts.md) | On a shared host a relay's main loop runs at low priority, and changes threads while wallets submit. Pacing by the wait for cores lost. |
