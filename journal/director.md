@@ -28,7 +28,7 @@ The repeats had a purpose. An arrival is a moment at which 95% held a rescue *at
 | **A rescue hears only of changes, and looks up the last rounds itself once 95% hold it** | Chosen. A round costs one store, and the times still come from the posts' own polls |
 
 A change carries the last poll that gave the old answer, which is all that a cycled rescue needs. The same code serves the benchmark on one machine.
-`rounds_that_change_nothing_wake_no_rescue_however_many_are_open` counts what 20,000 rescues are told. A post still looks at each open rescue in each round, and its builder is asked as much as before.
+`rounds_that_change_nothing_wake_no_rescue_however_many_are_open` counts what 20,000 rescues are told. All of it, with 800,000 first answers and 98 such rounds from each post, takes about 4 s of CPU, where 21 rounds took 112. A post still looks at each open rescue in each round, and its builder is asked as much as before.
 
 ## Other waits
 
@@ -75,3 +75,18 @@ The faults are ordered beforehand, for fixed hosts, and a group changes its lead
 | **`claimlead`, and pause the host at a moment when its member leads** | Chosen. To its peers a paused member is one without power, and the cut that follows drops the unsynced writes |
 
 If that member cannot get the lead within 18 s, its power is cut all the same, and the report misses that goal. The judge now has the moment at which a leader was first seen, where it had the second before.
+
+## Two trials on one machine
+
+Both played `large-trial` on a machine with a load average of 100 to 230, and **both storms starved**, so they try the apparatus and say nothing of the nodes.
+In the second, a relay's main thread had run for 4 s and waited 181 s for a core, and a builder's 53 and 220.
+
+| | The old director, on four cores | The new, on six |
+|---|--:|--:|
+| The fill, s | 33 | 8 |
+| From the reorganization's time to its deciding block, s | 49 | 39 |
+| From then until rescues went on, s | 57 | 22 |
+| The director's longest stall, s | Not measured | 0.8 |
+| The fixed member | | Led, and was paused 0.3 s after its time |
+
+Of those 39 s, up to 25 were the waits for starved relays. **So the reorganization is on time past slow builders only if relays answer.**
