@@ -34,6 +34,17 @@ impl<K: Copy + Ord> EvictionOrder<K> {
         self.resize(group, 1);
     }
 
+    /// Makes a member the newest, if it is one.
+    pub fn renew(&mut self, key: K) {
+        let Some((group, arrival)) = self.members.get_mut(&key) else { return };
+        self.by_age.remove(arrival);
+        self.by_group.remove(&(*group, *arrival));
+        self.arrivals += 1;
+        *arrival = self.arrivals;
+        self.by_age.insert(*arrival, key);
+        self.by_group.insert((*group, *arrival));
+    }
+
     /// Forgets a member, and says whether it was one.
     pub fn remove(&mut self, key: K) -> bool {
         let Some((group, arrival)) = self.members.remove(&key) else { return false };

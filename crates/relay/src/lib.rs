@@ -35,7 +35,7 @@ pub use budget::Budget;
 pub use congestion::{Congestion, Fellows, Strain};
 pub use fair_queue::FairQueue;
 pub use ferro_chain::Generations;
-pub use link::{CloseReason, Direction, Peer};
+pub use link::{ByLink, CloseReason, Direction, Peer};
 pub use outbox::{LinkAction, Outbox};
 pub use parts::{childless, connected_parts};
 pub use shares::Shares;

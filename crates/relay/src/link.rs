@@ -45,3 +45,7 @@ pub enum CloseReason {
     /// The link is dead, doubled, or has to make room. Nobody is to blame.
     Unwanted(&'static str),
 }
+
+/// A table with an entry for each of a builder's thousands of links, where a tree would miss the cache at every level. The
+/// node names its links itself, so a fast hash is safe. Nothing may depend on its order.
+pub type ByLink<V, K = LinkId> = rustc_hash::FxHashMap<K, V>;

@@ -40,11 +40,23 @@ impl Add for Traffic {
 pub(crate) struct Meter {
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
+    /// That of all links together, which counts the same bytes.
+    total: Option<Arc<Meter>>,
     /// Where its losses are noted, if it is between builders.
     pub(crate) watch: OnceLock<(LinkId, Gauges)>,
 }
 
 impl Meter {
+    pub(crate) fn part_of(total: &Arc<Self>) -> Arc<Self> {
+        Arc::new(Self { total: Some(Arc::clone(total)), ..Self::default() })
+    }
+
+    fn count(&self, bytes: usize, way: fn(&Self) -> &AtomicU64) {
+        for meter in [self].into_iter().chain(self.total.as_deref()) {
+            way(meter).fetch_add(bytes as u64, Relaxed);
+        }
+    }
+
     pub(crate) fn read(&self) -> Traffic {
         Traffic {
             sent_bytes: self.sent_bytes.load(Relaxed),
@@ -94,7 +106,7 @@ impl futures::AsyncRead for Metered {
         let mut buffer = ReadBuf::new(bytes);
         ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
         let len = buffer.filled().len();
-        self.meter.received_bytes.fetch_add(len as u64, Relaxed);
+        self.meter.count(len, |meter| &meter.received_bytes);
         #[cfg(target_os = "linux")]
         {
             let Self { stream, gauge, meter, .. } = &mut *self;
@@ -111,7 +123,7 @@ impl futures::AsyncWrite for Metered {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         let len = ready!(Pin::new(&mut self.stream).poll_write(cx, bytes))?;
-        self.meter.sent_bytes.fetch_add(len as u64, Relaxed);
+        self.meter.count(len, |meter| &meter.sent_bytes);
         #[cfg(target_os = "linux")]
         {
             let Self { resending, stream, gauge, meter } = &mut *self;

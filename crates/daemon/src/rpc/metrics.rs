@@ -261,10 +261,8 @@ fn courier(page: &mut Page, node: &Node) {
 fn peers(page: &mut Page, node: &Node, gauges: Gauges) {
     let (links, gossip) = (node.peers().stats(), node.gossip().stats());
     let traffic = gauges.links.total_traffic();
-    let count = |purpose, direction| {
-        let peers = node.peers().iter().map(|info| &info.peer);
-        peers.filter(|peer| (peer.purpose, peer.direction) == (purpose, direction)).count() as u64
-    };
+    let kinds = Vec::from_iter(node.peers().iter().map(|info| (info.peer.purpose, info.peer.direction)));
+    let count = |purpose, direction| kinds.iter().filter(|kind| **kind == (purpose, direction)).count() as u64;
     page.add_by("ferro_links", "Open links.", "kind", [
         ("gossip_in", count(Purpose::Gossip, Direction::Inbound)),
         ("gossip_out", count(Purpose::Gossip, Direction::Outbound)),

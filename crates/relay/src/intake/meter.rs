@@ -15,8 +15,8 @@ use ferro_wire::{Moment, NodeId};
 
 use super::Origin;
 use super::class::{Class, Trust, Way};
-use crate::Generations;
 use crate::scheduler::RESCUE_PRICE;
+use crate::{ByLink, Generations};
 
 pub(super) const NANOS_PER_OP: u64 = 15;
 /// Reading, decrypting and hashing.
@@ -56,7 +56,7 @@ pub(super) struct OriginRank {
 
 #[derive(Default)]
 pub(super) struct Meter {
-    accounts: BTreeMap<Origin, Account>,
+    accounts: ByLink<Account, Origin>,
     ledgers: [Ledger; Class::COUNT],
     /// Each courier's newest link, and the credit that closed links have left.
     newest_links: BTreeMap<(NodeId, Way), Origin>,

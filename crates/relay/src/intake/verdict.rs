@@ -6,7 +6,7 @@ use ferro_wire::LinkId;
 use ferro_wire::gossip::{Package, Scope};
 
 /// Where a package came from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Origin {
     /// A gossip peer delivered or pushed it.
     Gossip(LinkId),
@@ -21,7 +21,7 @@ pub enum Origin {
 }
 
 /// What is carried.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Cargo {
     /// It may have a deadline.
     Package,

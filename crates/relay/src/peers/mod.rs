@@ -341,8 +341,7 @@ impl Peers {
         first: LinkId,
         usefulness: impl Fn(LinkId) -> u64,
     ) {
-        let mut links = self.links.iter_mut_from(first);
-        for link in links.by_ref().take(LINKS_PER_SLICE) {
+        self.unvisited = self.links.visit(first, LINKS_PER_SLICE, |link| {
             let Peer { link: id, purpose, .. } = link.info.peer;
             if link.stage == Stage::Up && purpose == Purpose::Gossip {
                 link.usefulness = usefulness(id);
@@ -353,8 +352,7 @@ impl Peers {
             if link.is_overdue(now) {
                 out.drain(id);
             }
-        }
-        self.unvisited = { links }.next().map(|link| link.info.peer.link);
+        });
         if self.unvisited.is_some() {
             return;
         }

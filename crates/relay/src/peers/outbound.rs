@@ -286,10 +286,10 @@ impl Peers {
             |link: &&Link| link.stage == Stage::Up && link.info.since <= since && gain(link) == 0;
         let idle = self.links.with_role(Role::Outbound).filter(is_idle).choose(&mut self.rng);
         let idle = idle.filter(|_| is_busy).map(|link| link.info.peer.link);
-        for link in self.links.iter_mut_from(LinkId(0)) {
+        self.links.visit(LinkId(0), usize::MAX, |link| {
             link.is_useless = Some(link.info.peer.link) == idle;
             link.reviewed_usefulness = link.usefulness;
-        }
+        });
     }
 
     /// A slot that nobody holds or is about to, with as few claims on it as may be.

@@ -1,18 +1,19 @@
 //! The node's links, by id and by role.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ferro_crowds::EvictionOrder;
 use ferro_wire::{LinkId, NodeId, Purpose};
 
 use super::link::{Link, Role};
-use crate::Direction;
+use crate::{ByLink, Direction};
 
 /// Every link that is being dialled or is open. Work on the few gossip links never walks a
 /// builder's thousands of courier links.
 #[derive(Debug, Default)]
 pub(super) struct Table {
-    links: BTreeMap<LinkId, Box<Link>>,
+    links: ByLink<Box<Link>>,
+    ids: BTreeSet<LinkId>,
     by_role: [BTreeSet<LinkId>; 5],
     /// Ordered by when each greeted, or last brought the pool something new. Links for rescues are apart.
     inbound_couriers: [EvictionOrder<LinkId>; 2],
@@ -25,21 +26,21 @@ impl Table {
         if (link.role, link.info.peer.direction) == (Role::Courier, Direction::Inbound) {
             self.inbound_couriers(link.info.peer.purpose).insert(id, link.info.peer.address);
         }
+        self.ids.insert(id);
         self.links.insert(id, link);
     }
 
     pub(super) fn remove(&mut self, id: LinkId) -> Option<Box<Link>> {
         let link = self.links.remove(&id)?;
+        self.ids.remove(&id);
         self.by_role[link.role as usize].remove(&id);
         self.inbound_couriers(link.info.peer.purpose).remove(id);
         Some(link)
     }
 
     pub(super) fn renew_courier(&mut self, id: LinkId) {
-        if let Some(peer) = self.link(id).map(|link| link.info.peer)
-            && self.inbound_couriers(peer.purpose).remove(id)
-        {
-            self.inbound_couriers(peer.purpose).insert(id, peer.address);
+        if let Some(link) = self.link(id).filter(|link| link.role == Role::Courier) {
+            self.inbound_couriers(link.info.peer.purpose).renew(id);
         }
     }
 
@@ -57,11 +58,21 @@ impl Table {
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Link> {
-        self.links.values().map(|link| &**link)
+        self.ids.iter().map(|id| &*self.links[id])
     }
 
-    pub(super) fn iter_mut_from(&mut self, first: LinkId) -> impl Iterator<Item = &mut Link> {
-        self.links.range_mut(first..).map(|(_, link)| &mut **link)
+    /// Visits so many links at most, oldest first, and returns the next.
+    pub(super) fn visit(
+        &mut self,
+        first: LinkId,
+        count: usize,
+        mut visit: impl FnMut(&mut Link),
+    ) -> Option<LinkId> {
+        let mut ids = self.ids.range(first..);
+        for id in ids.by_ref().take(count) {
+            visit(self.links.get_mut(id).expect("each id has a link"));
+        }
+        ids.next().copied()
     }
 
     /// Oldest first.
