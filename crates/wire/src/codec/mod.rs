@@ -37,18 +37,19 @@ pub enum WireError {
 #[derive(Debug)]
 pub struct Reader<'a> {
     rest: Fields<'a>,
-    /// Present if the message's transactions are compact.
+    is_compact: bool,
+    /// Present once compact transactions have been read, since the next may refer to the last.
     expander: Option<Box<Expander>>,
 }
 
 impl<'a> Reader<'a> {
     /// Starts at the first byte.
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: Fields(bytes), expander: None }
+        Self { rest: Fields(bytes), is_compact: false, expander: None }
     }
 
     pub(super) fn expect_compact(&mut self) {
-        self.expander = Some(Box::new(Expander::of_compact()));
+        self.is_compact = true;
     }
 
     /// What has not been read.
@@ -114,7 +115,7 @@ impl<'a> Reader<'a> {
 
     /// A transaction, which needs no length. It is in Bitcoin's encoding, unless the message is compact.
     pub fn tx(&mut self) -> Result<Tx, WireError> {
-        if self.expander.is_some() {
+        if self.is_compact {
             return Ok(self.together(|reader, txs| txs.read(reader))?.1.remove(0));
         }
         let (tx, len) =
@@ -133,7 +134,8 @@ impl<'a> Reader<'a> {
         &mut self,
         read: impl FnOnce(&mut Self, &mut Expander) -> Result<T, WireError>,
     ) -> Result<(T, Vec<Tx>), WireError> {
-        let mut expander = self.expander.take();
+        let first = || self.is_compact.then(|| Box::new(Expander::of_compact()));
+        let mut expander = self.expander.take().or_else(first);
         let mut plain = Expander::default();
         let used = expander.as_deref_mut().unwrap_or(&mut plain);
         used.decoder.reserve(self.rest().len() * 5 / 4);

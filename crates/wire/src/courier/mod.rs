@@ -150,7 +150,7 @@ pub(crate) fn write_offers<'w, W: Writer>(writer: &'w mut W, offers: &Offers) ->
 }
 
 fn read_txs(reader: &mut Reader<'_>, most: usize) -> Result<Arc<[Tx]>, WireError> {
-    let txs = reader.list(most, Reader::tx)?;
+    let txs = reader.txs(most)?;
     if txs.is_empty() { Err(WireError::Invalid("empty package")) } else { Ok(txs.into()) }
 }
 
