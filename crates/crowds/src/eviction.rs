@@ -123,6 +123,26 @@ mod tests {
     }
 
     #[test]
+    fn renewing_is_arriving_again_and_only_for_members() {
+        let (mut renewed, mut inserted) = (EvictionOrder::default(), EvictionOrder::default());
+        let mut rng = SmallRng::seed_from_u64(1);
+        let address = |key: u8| SocketAddr::from(([127, 0, 0, key % 7], 1));
+        for _ in 0..5_000 {
+            let key = rng.random_range(0..60);
+            if rng.random() {
+                renewed.renew(key);
+                inserted.remove(key).then(|| inserted.insert(key, address(key)));
+            } else {
+                for order in [&mut renewed, &mut inserted] {
+                    order.insert(key, address(key));
+                    order.victim().filter(|_| order.count() > 40).map(|it| order.remove(it));
+                }
+            }
+            assert_eq!((renewed.victim(), renewed.count()), (inserted.victim(), inserted.count()));
+        }
+    }
+
+    #[test]
     fn a_flood_from_one_address_displaces_only_itself() {
         let victims = displaced((1..=50).chain([0; 1_000]));
         assert!(victims.iter().all(|(victim, _)| *victim >= 50));
