@@ -1,7 +1,6 @@
 //! A TCP stream that counts its bytes, and may be delayed.
 
 use std::io;
-use std::ops::Add;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -22,17 +21,6 @@ pub struct Traffic {
     pub sent_bytes: u64,
     /// Read.
     pub received_bytes: u64,
-}
-
-impl Add for Traffic {
-    type Output = Self;
-
-    fn add(self, other: Self) -> Self {
-        Self {
-            sent_bytes: self.sent_bytes + other.sent_bytes,
-            received_bytes: self.received_bytes + other.received_bytes,
-        }
-    }
 }
 
 /// Running [`Traffic`]. It is shared because a handshake owns the socket while it lasts.
