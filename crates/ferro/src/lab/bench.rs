@@ -63,6 +63,9 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=200_000))]
     #[arg(conflicts_with_all = OTHER_LOADS, conflicts_with = "outages")]
     herd: Option<u32>,
+    /// With --herd: so many relays, the largest operator among them, take no other calls
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "herd")]
+    bystanders: usize,
     /// Rescues at nodes that have just started or woken, and while a quarter of all nodes vanish
     #[arg(long, conflicts_with_all = OTHER_LOADS, conflicts_with = "blocks")]
     outages: bool,
@@ -96,9 +99,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.hostile.is_chosen() {
         return args.hostile.run(program, shape, options, args.own_cores, &args.output);
     }
-    let herd = args.herd.map(|closes| rush::Kind::Herd { closes, blocks: args.blocks });
+    let (blocks, bystanders) = (args.blocks, args.bystanders);
+    let herd = args.herd.map(|closes| rush::Kind::Herd { closes, blocks, bystanders });
     if let Some(kind) = herd.or(args.outages.then_some(rush::Kind::Outages)) {
-        anyhow::ensure!(shape.nodes >= shape.builders + 4, "--herd and --outages need 4 relays");
+        anyhow::ensure!(
+            shape.nodes.saturating_sub(bystanders) >= shape.builders + 4,
+            "--herd and --outages need 4 relays, besides any bystanders"
+        );
         let options = rush::Options {
             kind,
             program,

@@ -18,7 +18,7 @@ const PULSE: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 
 impl Node {
-    /// Whether the node may judge and save packages, climb ladders and sign blocks.
+    /// Whether the node may tell of its packages and sign blocks.
     pub fn is_ready(&self) -> bool {
         self.readiness.is_ready(&self.situation())
     }
@@ -31,6 +31,11 @@ impl Node {
     /// What the node is waiting for, if it is not ready.
     pub fn why_not_ready(&self) -> Option<Unready> {
         self.readiness.why_not_ready(&self.situation())
+    }
+
+    /// Why it neither saves packages nor climbs ladders, if it does not.
+    pub fn why_no_rescues(&self) -> Option<Unready> {
+        self.readiness.why_no_rescues(&self.situation())
     }
 
     /// Why the node gives no reads of its chain and its pool, if it gives none.

@@ -93,7 +93,7 @@ impl Node {
     /// Whether records are offered and ladders climb. A node whose disk holds its tip back may never be
     /// ready, so it does that as one that is cut off would.
     pub(super) fn tends_records(&self) -> bool {
-        self.is_ready() || self.chain.held_back_from().is_some()
+        self.why_no_rescues().is_none() || self.chain.held_back_from().is_some()
     }
 
     /// Gives the saved packages an input.

@@ -69,7 +69,9 @@ impl Readiness {
 
     /// Whether it is a stale node, whose refusals the blocks that it has missed could undo.
     pub fn doubts_refusals(&self, cx: &Context<'_>) -> bool {
-        !self.hearing.is_assumed && self.may_lack_blocks(cx) || cx.chain.awaits_new_coins()
+        !self.hearing.is_assumed && self.may_lack_blocks(cx)
+            || cx.chain.awaits_new_coins()
+            || !self.is_ready(cx)
     }
 
     /// Takes account of a new word, or a new tip.

@@ -1,4 +1,4 @@
-//! Whether the node may answer, climb ladders and sign blocks.
+//! Whether the node may answer, save packages, climb ladders and sign blocks.
 //!
 //! A start ends only on `evidence`, or on an operator's order. Timers limit how long better evidence is
 //! waited for, and they end the doubt after a pause: that leaves the node no worse than one that is cut
@@ -30,7 +30,7 @@ pub use unready::Unready;
 
 /// A node whose timer comes this late has been paused.
 pub const PAUSE: Duration = Duration::from_secs(1);
-/// A node that catches up sooner than this does not become unready.
+/// A node that catches up sooner than this does not become unready. No relay's rescues wait longer for its tip.
 const LAG: Duration = Duration::from_secs(1);
 /// The same for a rush of up to this many blocks, at a node that has not been away. Its tip is then no older
 /// than when it lacks one ordinary block, and every node would refuse its wallets at the same time.
@@ -100,6 +100,8 @@ pub enum Action {
 pub struct Readiness {
     state: State,
     began_at: Moment,
+    /// When the doubt after a pause began. Further pauses do not move that.
+    woken_at: Moment,
     /// When there first was evidence that would end a start, or the doubt after a pause.
     evidence_since: Moment,
     /// A required peer whose tip has not been seen.
@@ -139,6 +141,7 @@ impl Readiness {
         Self {
             state: State::Starting,
             began_at: now,
+            woken_at: now,
             evidence_since: Moment::NEVER,
             missing: None,
             is_new_network,
@@ -160,10 +163,20 @@ impl Readiness {
         }
     }
 
-    /// Whether the node may judge and save packages, climb ladders and sign blocks. Reads have
-    /// [a condition of their own](Self::why_no_reads).
+    /// Whether the node may tell of its packages and sign blocks. [Reads](Self::why_no_reads) and
+    /// [rescues](Self::why_no_rescues) have conditions of their own.
     pub fn is_ready(&self, cx: &Context<'_>) -> bool {
         self.why_not_ready(cx).is_none()
+    }
+
+    /// Why it neither saves packages nor climbs ladders, if it does not. A relay that is cut off does both on its old tip,
+    /// so one that knows of better blocks does too.
+    pub fn why_no_rescues(&self, cx: &Context<'_>) -> Option<Unready> {
+        self.why_not_ready(cx).filter(|_| {
+            let has_just_woken =
+                matches!(self.state, State::Woken(..)) && cx.clock.now < self.woken_at + LAG;
+            cx.is_builder || !self.is_relaying(cx) || has_just_woken
+        })
     }
 
     /// Whether it has ever been ready.
@@ -226,6 +239,9 @@ impl Readiness {
         self.in_touch_from = now + 2 * PAUSE;
         let can_ask = !cx.peers.required_peers().is_empty() || cx.peers.iter().next().is_some();
         if self.has_started() && cx.other_builders() > 0 && can_ask {
+            if !matches!(self.state, State::Woken(..)) {
+                self.woken_at = now;
+            }
             self.state = State::Woken(now, cx.listener.next_round());
             self.evidence_since = Moment::NEVER;
         }

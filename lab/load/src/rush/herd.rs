@@ -95,6 +95,7 @@ pub(crate) fn channels(closes: u32) -> impl Iterator<Item = u32> {
 pub(super) async fn play(
     stage: &Stage,
     nodes: &[NodeEntry],
+    operators: [usize; 4],
     closes: u32,
     blocks: u32,
 ) -> Result<Vec<Row>, LoadError> {
@@ -106,7 +107,7 @@ pub(super) async fn play(
         let block = choose_block(&run.nodes[0].client, &left_out).await?;
         block_in_place(|| funding::chill(nodes));
         let height = run.setup.height + round + 1;
-        let operators = calls.into_iter().zip(run.setup.builders..).map(|(calls, node)| {
+        let operators = calls.into_iter().zip(operators).map(|(calls, node)| {
             tokio::spawn(operate(stage.clone(), nodes.to_vec(), node, height, calls))
         });
         let operators = join_all(operators);

@@ -34,6 +34,8 @@ pub enum Kind {
         closes: u32,
         /// How many blocks.
         blocks: u32,
+        /// So many of the last relays take no ordinary traffic. The largest operator is then the last of all.
+        bystanders: usize,
     },
     /// Nodes start and wake, and then a quarter of the network vanishes during a full block.
     Outages,
@@ -69,14 +71,16 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     if options.has_own_cores {
         cores::set_apart(network.nodes())?;
     }
-    if let Kind::Herd { closes, blocks } = options.kind {
+    if let Kind::Herd { closes, blocks, .. } = options.kind {
         let txs = funding::of(herd::channels(closes.saturating_mul(blocks)));
         funding::confirm(network.nodes(), shape.block_vbytes, &txs).await?;
     }
     let block_interval = Duration::from_secs(options.network.block_interval_s.into());
     let relays = shape.builders..shape.nodes;
     let (intervals, entry_nodes, poll_period) = match options.kind {
-        Kind::Herd { blocks, .. } => (blocks + 1, relays, herd::POLL_PERIOD),
+        Kind::Herd { blocks, bystanders, .. } => {
+            (blocks + 1, relays.start..relays.end - bystanders, herd::POLL_PERIOD)
+        }
         Kind::Outages => (3, outages::steady(relays), crate::watcher::POLL_PERIOD),
     };
     let terrain = Terrain {
@@ -97,8 +101,12 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let lookout = Lookout::start(&run, poll_period, &mut observers);
     let stage = Stage { run: run.clone(), lookout, block_interval };
     let rows = match options.kind {
-        Kind::Herd { closes, blocks } => {
-            herd::play(&stage, network.nodes(), closes, blocks).await?
+        Kind::Herd { closes, blocks, bystanders } => {
+            let mut operators = [0, 1, 2, 3].map(|nth| shape.builders + nth);
+            if bystanders > 0 {
+                operators[0] = shape.nodes - 1;
+            }
+            herd::play(&stage, network.nodes(), operators, closes, blocks).await?
         }
         Kind::Outages => outages::play(&stage, &mut network).await?,
     };

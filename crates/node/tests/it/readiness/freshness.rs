@@ -19,7 +19,7 @@ fn row(relays: usize) -> Vec<Settings> {
 }
 
 impl Rig {
-    fn submit(&mut self, host: usize, tx: &Tx, by_courier: bool) -> Reply {
+    pub(super) fn submit(&mut self, host: usize, tx: &Tx, by_courier: bool) -> Reply {
         let txs = vec![tx.clone()];
         let id = self.call(host, Call::Submit(Submission { txs, max_feerate: None, by_courier }));
         self.run_s(1);

@@ -4,6 +4,7 @@ mod building;
 mod freshness;
 mod lagging_builders;
 mod lost_block;
+mod old_tips;
 mod partitions;
 mod pruned_parents;
 mod rushes;

@@ -73,6 +73,15 @@ impl Host {
             let is_ready = self.node().is_none_or(|node| node.is_ready());
             self.calls.was_renewed = false;
             self.calls.holds_until.take_if(|_| is_ready);
+        } else if self.node().is_some_and(|node| node.why_no_rescues().is_none()) {
+            for input in std::mem::take(&mut self.calls.held) {
+                match &input {
+                    Input::Call(_, call) if call.saves() => {
+                        self.feed(input, world.atlas.costs.turn, world)
+                    }
+                    _ => self.calls.held.push_back(input),
+                }
+            }
         }
     }
 
