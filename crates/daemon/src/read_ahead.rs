@@ -35,8 +35,9 @@ const SLOW_FOR: Duration = Duration::from_secs(5);
 /// The threads that read.
 pub(crate) struct Readers {
     read: Arc<dyn Fn(&OutPoint) + Send + Sync>,
-    /// Dropping a runtime waits for its jobs.
-    threads: ManuallyDrop<Runtime>,
+    /// Dropping a runtime waits for its jobs. A thread keeps the priority of the one that started it, so wallets have their own.
+    for_wallets: ManuallyDrop<Runtime>,
+    for_peers: ManuallyDrop<Runtime>,
     room: Arc<Semaphore>,
 }
 
@@ -53,25 +54,26 @@ pub(crate) struct ReadAhead {
 impl Readers {
     pub(crate) fn new(read: impl Fn(&OutPoint) + Send + Sync + 'static) -> io::Result<Self> {
         let mut builder = Builder::new_current_thread();
-        let threads = builder.thread_name("reader").max_blocking_threads(THREADS).build()?;
-        let (threads, room) = (ManuallyDrop::new(threads), Arc::new(Semaphore::new(MAX_JOBS)));
-        Ok(Self { read: Arc::new(read), threads, room })
+        builder.thread_name("reader").max_blocking_threads(THREADS);
+        let mut threads = || builder.build().map(ManuallyDrop::new);
+        let (read, room) = (Arc::new(read), Arc::new(Semaphore::new(MAX_JOBS)));
+        Ok(Self { read, for_wallets: threads()?, for_peers: threads()?, room })
     }
 
     /// Reads what these packages spend, if they are many.
     pub(crate) async fn read(&self, packages: Vec<&[Tx]>) {
         let coins = Vec::from_iter(packages.into_iter().flat_map(outside_coins));
         let coins = if coins.len() < COINS_PER_JOB { &[] } else { &coins[..] };
-        for job in Vec::from_iter(coins.chunks(COINS_PER_JOB).map_while(|coins| self.start(coins)))
-        {
+        let start = |coins| self.start(coins, &self.for_wallets);
+        for job in Vec::from_iter(coins.chunks(COINS_PER_JOB).map_while(start)) {
             _ = job.await;
         }
     }
 
-    fn start(&self, coins: &[OutPoint]) -> Option<JoinHandle<()>> {
+    fn start(&self, coins: &[OutPoint], threads: &Runtime) -> Option<JoinHandle<()>> {
         let place = self.room.clone().try_acquire_owned().ok()?;
         let (read, coins) = (self.read.clone(), coins.to_vec());
-        Some(self.threads.spawn_blocking(move || {
+        Some(threads.spawn_blocking(move || {
             coins.iter().for_each(&*read);
             drop(place);
         }))
@@ -116,7 +118,9 @@ impl ReadAhead {
             _ => {}
         }
         let whole = self.coins.len() - self.coins.len() % COINS_PER_JOB;
-        self.coins[..whole].chunks(COINS_PER_JOB).for_each(|coins| _ = self.readers.start(coins));
+        self.coins[..whole]
+            .chunks(COINS_PER_JOB)
+            .for_each(|coins| _ = self.readers.start(coins, &self.readers.for_peers));
         self.coins.drain(..whole);
     }
 

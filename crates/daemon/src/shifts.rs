@@ -16,8 +16,9 @@ use tokio::runtime::Handle;
 use crate::core_times::CoreTimes;
 use crate::restart::restart_if_wanted;
 
-/// Fifty neighbours that verify a herd then weigh about as much as six threads of the operator that is sending it.
-pub(crate) const SHARED_HOST_NICENESS: u8 = 10;
+/// Fifty neighbours that verify a herd then weigh about as much as five threads of the operator that is sending it, with two
+/// or three threads each.
+pub(crate) const SHARED_HOST_NICENESS: u8 = 14;
 /// Each submission keeps the loop in the foreground for this long, up to the time in which a herd must be delivered.
 const PER_SUBMISSION: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
 /// The background's wait for cores is judged this often.
@@ -25,7 +26,12 @@ const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// It is starved if it has waited so many times as long as it ran, for most of that time. Programs that do not give way
 /// must then have the cores, so it does not either for this long. That is short, since a relay that is forward starves its
 /// neighbours, and a host of them would all stay there.
-const STARVED: (f64, Duration) = (30., Duration::from_millis(100));
+const STARVED: (f64, Duration) = (30., Duration::from_millis(30));
+/// So many calls that await their replies are a herd.
+const HERD: usize = 256;
+/// All else is put off for the first of these, in which the herd must be delivered. The second passes before that happens
+/// again, so that a steady crowd does not keep the node from its blocks.
+const PUTTING_OFF: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(40));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Shift {
@@ -37,6 +43,7 @@ pub(crate) enum Shift {
 pub(crate) struct Roster {
     foreground_until: Moment,
     submissions: u64,
+    herd_began_at: Option<Moment>,
     /// When the background thread's totals were last read in this shift, and what they were.
     reviewed: Option<(Moment, CoreTimes)>,
 }
@@ -44,7 +51,7 @@ pub(crate) struct Roster {
 impl Roster {
     pub(crate) fn new(has_background: bool) -> Self {
         let foreground_until = if has_background { Moment::START } else { Moment::NEVER };
-        Self { foreground_until, submissions: 0, reviewed: None }
+        Self { foreground_until, submissions: 0, herd_began_at: None, reviewed: None }
     }
 
     /// `submissions` is the total since the start.
@@ -60,6 +67,15 @@ impl Roster {
             return Shift::Foreground;
         }
         Shift::Background
+    }
+
+    /// Whether the loop's part of a shared host is all needed for rescues, while so many `calls` await their replies.
+    pub(crate) fn has_herd(&mut self, calls: usize, now: Moment) -> bool {
+        self.herd_began_at.take_if(|at| now >= *at + PUTTING_OFF.1);
+        if calls >= HERD && self.foreground_until != Moment::NEVER {
+            self.herd_began_at.get_or_insert(now);
+        }
+        self.herd_began_at.is_some_and(|at| now < at + PUTTING_OFF.0)
     }
 
     /// The background thread's wait for a core since its last review. `totals` are that thread's.
@@ -158,6 +174,16 @@ mod tests {
     }
 
     #[test]
+    fn a_herd_puts_all_else_off_for_a_bounded_time_and_only_on_a_shared_host() {
+        let steps = [(255, 0), (256, 1), (0, 10), (800, 11), (800, 40), (800, 41)];
+        let seen = |mut roster: Roster| {
+            steps.map(|(calls, s)| roster.has_herd(calls, Moment::START + MS * 1_000 * s))
+        };
+        assert_eq!(seen(Roster::new(true)), [false, true, true, false, false, true]);
+        assert_eq!(seen(Roster::new(false)), [false; 6]);
+    }
+
+    #[test]
     fn a_starved_loop_comes_forward_and_one_among_equals_or_nearly_idle_does_not() {
         let shifts_after = |ran_ms: u32, waited_ms: u32| {
             let (mut roster, now) = (Roster::new(true), Moment::START + REVIEW_EVERY);
@@ -181,7 +207,7 @@ mod tests {
             shift == Shift::Foreground
         };
         let forward_ms = (0..60_000).filter(is_forward).count();
-        assert!((6_000..12_000).contains(&forward_ms), "{forward_ms}");
+        assert!((2_000..4_000).contains(&forward_ms), "{forward_ms}");
     }
 
     #[cfg(target_os = "linux")]

@@ -34,24 +34,29 @@ pub(crate) struct Workers {
 }
 
 impl Workers {
-    pub(crate) fn new(niceness: u8, gossip_verifiers: u8) -> io::Result<Self> {
+    pub(crate) fn new(niceness: u8, gossip_verifiers: u8, has_shifts: bool) -> io::Result<Self> {
         let threads = |name: &str, count, niceness| {
             let mut builder = Builder::new_current_thread();
             builder.thread_name(name).max_blocking_threads(count);
             builder.on_thread_start(move || give_way(niceness));
             builder
         };
-        let for_each_shift = |name, count| -> io::Result<_> {
-            Ok([threads(name, count, 0).build()?, threads(name, count, 0).build()?])
+        let for_each_shift = |name, count, niceness| -> io::Result<_> {
+            Ok([threads(name, count, niceness).build()?, threads(name, count, 0).build()?])
         };
+        // A block's job outlasts a short foreground shift by seconds. It would starve the neighbours' loops, which would
+        // then come forward and start theirs.
+        let block_niceness = if has_shifts { SHARED_HOST_NICENESS } else { 0 };
+        let niceness = niceness.max(block_niceness);
         let lowest = niceness.max(BACKGROUND_NICENESS);
-        let gossip_niceness = if gossip_verifiers > 0 { SHARED_HOST_NICENESS } else { 0 };
+        let gossip_niceness =
+            if gossip_verifiers > 0 { BACKGROUND_NICENESS.max(block_niceness) } else { 0 };
         Ok(Self {
             main: threads("worker", MAX_WORKERS, niceness).enable_all().build()?,
-            urgent: for_each_shift("urgent", verifying_threads())?,
-            short: for_each_shift("verifier", verifying_threads())?,
+            urgent: for_each_shift("urgent", verifying_threads(), 0)?,
+            short: for_each_shift("verifier", verifying_threads(), 0)?,
             gossip: threads("gossip", gossip_threads(gossip_verifiers), gossip_niceness).build()?,
-            overdue: for_each_shift("overdue", MAX_WORKERS)?,
+            overdue: for_each_shift("overdue", MAX_WORKERS, block_niceness)?,
             background: threads("background", MAX_BACKGROUND_WORKERS, lowest).build()?,
             upkeep: ManuallyDrop::new(threads("upkeep", MAX_UPKEEP_WORKERS, lowest).build()?),
         })
@@ -85,4 +90,26 @@ pub(crate) fn verifying_threads() -> usize {
 /// What the setting `gossip_verifiers` comes to.
 pub(crate) fn gossip_threads(setting: u8) -> usize {
     if setting == 0 { verifying_threads() } else { verifying_threads().min(setting.into()) }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn a_blocks_job_gives_way_on_a_shared_host_although_the_foreground_started_it() {
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let low = (niceness() + i32::from(SHARED_HOST_NICENESS)).min(19);
+        for (has_shifts, of_blocks) in [(true, low), (false, niceness())] {
+            let workers = Workers::new(10, 1, has_shifts).unwrap();
+            let seen = [Urgency::Urgent, Urgency::NextBlock, Urgency::Overdue].map(|urgency| {
+                let (tell, told) = mpsc::channel();
+                workers.spawn(urgency, Shift::Foreground, move || tell.send(niceness()).unwrap());
+                told.recv().unwrap()
+            });
+            assert_eq!(seen, [niceness(), of_blocks, of_blocks]);
+        }
+    }
 }

@@ -17,8 +17,9 @@ use super::ports::{self, Claim};
 use super::{Directory, NetworkError, NodeEntry, Options, Placement, Plan, Signal, at, readiness};
 
 /// A builder has several times a relay's work, and would have a machine to itself. On a shared host
-/// the relays give way to it, to a group's member, and to whatever measures them.
-const RELAY_NICENESS: i32 = 10;
+/// the relays give way to it, to a group's member, and to whatever measures them. Niceness ends at 19, and this leaves
+/// a relay's background the 14 steps by which it gives way to its neighbours' rescues.
+const RELAY_NICENESS: i32 = 5;
 
 /// Running nodes, one process each. Dropping it stops them. Its methods block.
 #[derive(Debug)]

@@ -17,6 +17,8 @@ const SOURCES_LEAD: Duration = Duration::from_millis(1);
 /// The weight of the class by which a node is catching up. Being behind makes work for all the others, and would last
 /// for as long as they stay busy. Only rescues weigh more.
 const CATCHING_UP: u64 = 80;
+/// The weight of rescues at a node that has only just the time for a herd.
+const HERD: u64 = 1_000;
 /// The most that one input adds to a backlog's age, so that a pause of the machine does not pass for one.
 const LONGEST_INPUT: Duration = Duration::from_millis(100);
 
@@ -71,7 +73,7 @@ pub struct Backlogs {
 pub struct Scheduler {
     classes: Shares<{ Work::ALL.len() }>,
     sources: [Shares<{ Source::ALL.len() }>; Work::ALL.len()],
-    /// The class by which the node is catching up, if it is.
+    /// The class by which the node is catching up, if it is, or that of a herd.
     pub favoured: Option<Work>,
     /// The classes that waited at the last choice.
     waiting: [bool; Work::ALL.len()],
@@ -135,7 +137,11 @@ impl Scheduler {
     /// Notes how long a turn took.
     pub fn charge(&mut self, (work, source): Turn, took: Duration) {
         let took = nanos(took);
-        let weight = if self.favoured == Some(work) { CATCHING_UP } else { work.weight() };
+        let weight = match work {
+            _ if self.favoured != Some(work) => work.weight(),
+            Work::Rescues => HERD,
+            _ => CATCHING_UP,
+        };
         self.classes.spend(work as usize, took.div_ceil(weight));
         self.sources[work as usize].spend(source as usize, took);
     }
@@ -181,6 +187,14 @@ mod tests {
             let ahead = Work::ALL.map(|work| turns[work as usize] > turns[favoured as usize]);
             assert_eq!(ahead, Work::ALL.map(|work| work == Work::Rescues), "{turns:?}");
         }
+    }
+
+    #[test]
+    fn a_herd_leaves_all_else_a_seventh_of_the_time_and_starves_nothing() {
+        let mut scheduler = Scheduler { favoured: Some(Work::Rescues), ..Scheduler::default() };
+        let mut turns = [0; Work::ALL.len()];
+        (0..70_000).for_each(|_| turns[take_turn(&mut scheduler, |_| true).0 as usize] += 1);
+        assert!(turns[0] > 60_000 && turns.iter().all(|count| *count > 100), "{turns:?}");
     }
 
     #[test]
