@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-843 of 951 are fixed, and 10 are physical limits.
+844 of 951 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -66,7 +66,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
-- A relay that is three or more blocks behind refuses rescues and climbs no ladder until it has them all. ([Details](relay-refuses-rescues-once-its-link-is-back.md))
 - With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
 - While most builders run d8508d99, an upgraded builder that is short of time can get carried rescues after more than ten seconds. Upgrade the builders before the relays. ([Details](short-builder-is-left-to-fellows-that-give-nothing.md))
@@ -731,7 +730,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [payments-trickle-back-through-carriers](payments-trickle-back-through-carriers.md) | 2 | broken promise | fixed |
 | [receipts-lag-through-carriers](receipts-lag-through-carriers.md) | 2 | broken promise | fixed |
 | [refusal-of-an-old-rung-raises-the-new-one](refusal-of-an-old-rung-raises-the-new-one.md) | 2 | broken promise | fixed |
-| [relay-refuses-rescues-once-its-link-is-back](relay-refuses-rescues-once-its-link-is-back.md) | 2 | broken promise | **open** |
+| [relay-refuses-rescues-once-its-link-is-back](relay-refuses-rescues-once-its-link-is-back.md) | 2 | broken promise | fixed |
 | [reloaded-balancer-keeps-wallets-on-a-failed-server](reloaded-balancer-keeps-wallets-on-a-failed-server.md) | 2 | broken promise | **open** |
 | [remembered-parent-changes-a-ladders-goal](remembered-parent-changes-a-ladders-goal.md) | 2 | broken promise | fixed |
 | [renewal-that-leaves-its-authority-is-taken](renewal-that-leaves-its-authority-is-taken.md) | 2 | broken promise | fixed |

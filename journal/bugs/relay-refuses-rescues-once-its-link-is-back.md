@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on nodes under load
 - **Cases:** `a_relay_that_catches_up_takes_rescues_as_it_did_in_the_cut`
-- **Tests:** `a_relay_that_is_behind_or_has_woken_saves_and_sends_and_refuses_nothing_for_its_tip`, `a_relay_that_is_behind_climbs_by_the_builders_height`, `only_the_first_of_a_row_of_pauses_holds_rescues_back`
+- **Tests:** `woken_relay_saves_a_rescue_while_it_awaits_the_builders`, `a_relay_that_is_behind_or_has_woken_saves_and_sends_and_refuses_nothing_for_its_tip`, `a_relay_that_is_behind_climbs_by_the_builders_height`, `only_the_first_of_a_row_of_pauses_holds_rescues_back`
 
 ## How it showed
 
