@@ -13,6 +13,7 @@ use ferro_relay::scheduler::Work;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::Gauges;
+use crate::delays::Since;
 
 /// A way to the node from any thread.
 ///
@@ -83,6 +84,8 @@ pub(crate) enum Request {
 /// Whoever awaits a call's reply.
 pub(crate) struct Caller {
     pub answer: oneshot::Sender<Reply>,
+    /// Only a rescue's wait is logged.
+    pub since: Since,
     /// A submission keeps these until its reply, or hanging up would be a way to submit without bound.
     _places: Option<Arc<OwnedSemaphorePermit>>,
 }
@@ -147,7 +150,10 @@ impl NodeHandle {
     /// one for questions.
     pub fn call(&self, call: Call) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
-        self.queue(self.work, Request::Call(call, Caller { answer, _places: None }));
+        self.queue(
+            self.work,
+            Request::Call(call, Caller { answer, since: Since::default(), _places: None }),
+        );
         async { answered.await.map_err(|_| Stopped) }
     }
 
@@ -160,9 +166,10 @@ impl NodeHandle {
     ) -> impl Future<Output = Result<Reply, Stopped>> + use<> {
         let (answer, answered) = oneshot::channel();
         self.submissions.fetch_add(1, Relaxed);
+        let since = if haste == Haste::Rescue { Since::now() } else { Since::default() };
         drop(
             self.queues[work as usize]
-                .send(Request::Call(call, Caller { answer, _places: places })),
+                .send(Request::Call(call, Caller { answer, since, _places: places })),
         );
         if haste == Haste::Payment {
             self.set_gathering(false);

@@ -2,6 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 use std::{fs, io};
 
@@ -14,6 +15,7 @@ const EVIDENCE: [&str; 3] = [".log", ".toml", "history.jsonl"];
 
 /// Every [`Scratch`] of this process. A run is judged after its networks are gone, or ends early with an error.
 static MADE: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
+static IS_ALL_KEPT: AtomicBool = AtomicBool::new(false);
 
 /// A temporary directory. Dropping it deletes the nodes' data. Their logs and settings, and the history, wait
 /// for [`keep_all`](Self::keep_all) or [`delete_all`](Self::delete_all).
@@ -40,7 +42,14 @@ impl Scratch {
 
     /// The run has not failed.
     pub fn delete_all() {
-        Self::keep_all().iter().for_each(|path| _ = fs::remove_dir_all(path));
+        if !IS_ALL_KEPT.load(Relaxed) {
+            Self::keep_all().iter().for_each(|path| _ = fs::remove_dir_all(path));
+        }
+    }
+
+    /// Has this process keep what it would after a failure, whatever becomes of its run.
+    pub fn keep_always() {
+        IS_ALL_KEPT.store(true, Relaxed);
     }
 }
 

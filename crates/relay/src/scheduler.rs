@@ -134,6 +134,11 @@ impl Scheduler {
         self.backlogs.0
     }
 
+    /// The classes that had work at the last choice.
+    pub fn waiting(&self) -> [bool; Work::ALL.len()] {
+        self.waiting
+    }
+
     /// Notes how long a turn took.
     pub fn charge(&mut self, (work, source): Turn, took: Duration) {
         let took = nanos(took);

@@ -22,6 +22,7 @@ mod sender;
 pub mod spread;
 mod stages;
 mod survey;
+mod trace;
 mod watcher;
 
 use std::io;
@@ -241,6 +242,7 @@ struct Run {
     setup: Setup,
     nodes: Vec<Node>,
     recorder: Recorder,
+    trace: trace::Trace,
     watchlist: Mutex<Watchlist>,
     new_tips: mpsc::UnboundedSender<(usize, BlockHash)>,
     feedback: mpsc::UnboundedSender<sender::Feedback>,
@@ -270,6 +272,7 @@ impl Run {
             setup,
             nodes,
             recorder,
+            trace: trace::Trace::default(),
             watchlist,
             new_tips,
             feedback,

@@ -146,6 +146,9 @@ pub(super) async fn watch(run: Arc<Run>, builder: usize) {
         let mut watchlist = run.watchlist();
         previous_us.inspect(|previous_us| watchlist.note_gap(poll.answered_us - previous_us));
         for (id, held) in due.iter().map(|package| package.id).zip(held) {
+            if held && watchlist.arrivals.is_lacking(id, builder) {
+                run.trace.note_shown((false, id), builder, poll);
+            }
             if let Some(at_us) = watchlist.arrivals.observe(id, builder, held, poll) {
                 watchlist.forget(id);
                 run.recorder.record(Event::Arrived { at_us, id });

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{ArgAction, value_parser};
-use ferro_launcher::{NodeEntry, Override, ScratchNetwork, cores};
+use ferro_launcher::{NodeEntry, Override, Scratch, ScratchNetwork, cores};
 use ferro_load::rush;
 use ferro_transport::Latency;
 use tokio::time::{sleep, timeout};
@@ -77,6 +77,9 @@ pub struct Args {
     /// Where to record what was sent and what came back [default: a file that only a failure keeps]
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    /// Keep the nodes' logs and the history even if the run passes, to trace its slowest packages
+    #[arg(long)]
+    keep_logs: bool,
     /// The `ferro` that runs the nodes, to measure another version [default: this one]
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -87,6 +90,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let interval = Duration::from_secs(args.block_interval.into());
+    if args.keep_logs {
+        Scratch::keep_always();
+    }
     let options = ferro_load::Options {
         alone: args.storms.is_calm(),
         mine_at_end: true,

@@ -17,8 +17,8 @@ use tokio::time::timeout;
 
 use super::class::Class;
 use super::{ATTACKS, Options};
-use crate::LoadError;
 use crate::channel::Path;
+use crate::{LoadError, trace};
 
 /// The wallets' nodes that have parts of their own. They are the last in the list.
 pub(super) const LATECOMERS: usize = 4;
@@ -90,6 +90,7 @@ impl Cast {
             exceptions: cast.exceptions(),
             ..options.network.clone()
         };
+        shape.overrides.insert(0, Override::new("log", trace::NODES_LOG));
         let mut network = ScratchNetwork::start(&options.node_program, shape.clone()).await?;
         shape.nodes = cast.lone;
         let links = shape.outbound.min(first / 2);

@@ -52,7 +52,7 @@ use super::channel::funding;
 use super::lookout::Lookout;
 use super::stages::NodeStages;
 use super::watcher::POLL_PERIOD;
-use super::{Begun, LoadError, Run, closing, sender};
+use super::{Begun, LoadError, Run, closing, sender, trace};
 
 /// The attacks of the benchmark, besides pins, cycles and the reorganization.
 pub const ATTACKS: [Kind; 29] = [
@@ -179,6 +179,8 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
 
     let Begun { run, workload, feedback, mut observers, meters } =
         begin_traffic(options, &network, &cast).await?;
+    run.trace.begin();
+    observers.spawn(trace::note_stalls(run.clone()));
     let probes = Probes::start(&run, &network, &cast)?;
     let mut attackers = Attackers::new(options.arsenal(&cast), &listing);
     attackers.start(|kind| !is_flood(kind) && !splits::is_split(kind))?;
@@ -210,6 +212,8 @@ pub async fn run(options: &Options) -> Result<Report, LoadError> {
     let deadlines_missed = bench.miner.see_out_deadlines(&outcomes, DEADLINE_BLOCKS).await;
     bench.phases.end("deadlines");
     bench.run.recorder.flush().await?;
+    outcomes.iter().for_each(|outcome| bench.run.trace.note(outcome.note(bench.run.start)));
+    bench.run.trace.write(network.directory().path())?;
     let dead_nodes = (0..network.nodes().len()).filter(|node| !network.is_running(*node)).count();
     Ok(Report {
         hosts: 1,

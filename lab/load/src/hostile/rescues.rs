@@ -28,6 +28,7 @@ use crate::channel::{Channel, OUTBID_SAT, PIN_SAT, Path, hex, hex_all};
 use crate::lookout::{Laggards, Lookout, PATIENCE};
 use crate::sender::{ALREADY_IN_CHAIN, WALLET_PATIENCE};
 use crate::stages::Timeline;
+use crate::trace::Note;
 
 /// One block that was already being made, one that a dead builder skips, and the one that counts.
 pub(super) const DEADLINE_BLOCKS: u32 = 3;
@@ -76,8 +77,10 @@ struct Shared {
 pub(super) struct Outcome {
     pub(super) class: Class,
     pub(super) path: Path,
-    /// The name of the wallet's node.
+    number: u32,
+    /// The name of the wallet's node, and its place.
     node: String,
+    place: usize,
     /// When its clock started.
     pub(super) due: Instant,
     /// Infinite if it was refused, or did not arrive, as it cannot once a rival has confirmed.
@@ -97,6 +100,18 @@ pub(super) struct Outcome {
 }
 
 impl Outcome {
+    /// For the trace of a run that began at `start`.
+    pub(super) fn note(&self, start: Instant) -> Note {
+        Note::Rescue {
+            id: self.number.into(),
+            class: format!("{:?}/{:?}", self.class, self.path),
+            node: self.place,
+            due_us: (self.due - start).as_micros() as u64,
+            reply_s: self.acknowledged_at.map(|at| (at - self.due).as_secs_f64()),
+            took_s: self.time_s,
+        }
+    }
+
     /// What it takes to trace a miss, in a run that began at `start`.
     pub(super) fn story(&self, start: Instant) -> String {
         let Self { class, path, node, due, time_s, refusal, laggards, deadline_height, .. } = self;
@@ -403,7 +418,9 @@ impl Rescue {
         let outcome = Outcome {
             class: self.class,
             path: self.path,
+            number: self.number,
             node: self.shared.nodes[self.node].name.clone(),
+            place: self.node,
             due: self.due,
             time_s: f64::INFINITY,
             timeline: None,

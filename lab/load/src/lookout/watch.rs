@@ -120,6 +120,9 @@ impl Watch {
                 arrivals.set_running(builder, false, poll.answered_us);
                 continue;
             };
+            if is_held && is_counted[builder] && arrivals.is_lacking(0, builder) {
+                self.lookout.run.trace.note_shown((true, self.packages[0].id), builder, poll);
+            }
             if is_held {
                 finds_us.insert(poll.answered_us, poll.asked_us);
                 let found_s = seconds_between(due_us, poll.answered_us);
