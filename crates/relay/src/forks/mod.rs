@@ -61,11 +61,14 @@ pub struct FarPeer {
 /// One node's dealings with the other sides of forks.
 #[derive(Default)]
 pub struct Forks {
-    /// Counts our tips, so that what was read or submitted for an earlier one is dropped.
+    /// Counts our tips, so that what was sifted or submitted for an earlier one is dropped.
     round: u64,
     progress: Progress,
-    /// What our side has confirmed.
+    /// The round of the last reorganization. What has been listed since then is still confirmed.
+    branch_round: u64,
+    /// What our side has confirmed, and whether a job is adding to that.
     confirmed_set: Option<Arc<ConfirmedSet>>,
+    is_listing: bool,
     adopted: u64,
     /// The tips of branches whose transactions entered the pool unannounced, and of which the
     /// neighbours have not been told yet.
@@ -187,9 +190,15 @@ impl Forks {
         }
         let work = if progress.unlisted.is_empty() {
             Work::Sift(progress.unread.pop_front()?, self.confirmed_set.clone())
+        } else if std::mem::replace(&mut self.is_listing, true) {
+            return None;
         } else {
-            let above = self.confirmed_set.clone().filter(|_| progress.has_own_set);
-            Work::List(std::mem::take(&mut progress.unlisted), above)
+            // While a peer stays behind, each new block would otherwise have all since the fork read again.
+            let mut blocks = std::mem::take(&mut progress.unlisted);
+            let is_of_use = |set: &Arc<ConfirmedSet>| progress.has_own_set || set.is_among(&blocks);
+            let listed = self.confirmed_set.clone().filter(is_of_use);
+            blocks.retain(|block| listed.as_ref().is_none_or(|set| !set.has_block(block)));
+            Work::List(blocks, listed)
         };
         progress.is_reading = true;
         Some(ForkJob { round: self.round, work })
@@ -197,20 +206,19 @@ impl Forks {
 
     /// Takes what a job has read.
     pub fn handle_read(&mut self, outcome: ForkOutcome) {
-        if outcome.round != self.round {
-            return;
-        }
-        self.progress.is_reading = false;
+        let (is_of_tip, progress) = (outcome.round == self.round, &mut self.progress);
+        progress.is_reading &= !is_of_tip;
         match outcome.found {
-            Found::ConfirmedSet(confirmed_set) => {
-                self.confirmed_set = Some(Arc::new(confirmed_set));
-                self.progress.has_own_set = true;
-                self.progress.is_listed = self.progress.unlisted.is_empty();
+            Found::ConfirmedSet(confirmed_set) if outcome.round >= self.branch_round => {
+                (self.confirmed_set, self.is_listing) = (Some(Arc::new(confirmed_set)), false);
+                progress.has_own_set = is_of_tip;
+                progress.is_listed |= is_of_tip && progress.unlisted.is_empty();
             }
-            Found::Theirs(txs) => {
-                self.progress.has_found |= !txs.is_empty();
-                self.progress.unjudged.extend(txs);
+            Found::Theirs(txs) if is_of_tip => {
+                progress.has_found |= !txs.is_empty();
+                progress.unjudged.extend(txs);
             }
+            Found::ConfirmedSet(_) | Found::Theirs(_) => {}
         }
     }
 
@@ -289,6 +297,9 @@ impl Forks {
         }
         self.untold.extend(self.progress.has_untold.then(BlockHash::all_zeros));
         self.round += 1;
+        if is_reorganization {
+            (self.branch_round, self.is_listing) = (self.round, false);
+        }
         self.progress = Progress::default();
     }
 

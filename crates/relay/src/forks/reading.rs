@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use ferro_chain::{BlockReader, PAGE_TXS, Tx};
+use ferro_chain::{BlockHash, BlockReader, PAGE_TXS, Tx};
 use ferro_wire::Fingerprint;
 
 /// Six ample blocks, in 16 MiB. What a longer branch holds below them is fetched in vain if it is
@@ -19,7 +19,7 @@ pub struct ForkJob {
 
 #[derive(Debug)]
 pub(super) enum Work {
-    /// Make a confirmed set of these blocks of ours, newest first, and of the set of those above them.
+    /// Make a confirmed set of these blocks of ours, newest first, and of the set of some others.
     List(Vec<BlockReader>, Option<Arc<ConfirmedSet>>),
     /// Find the transactions in this piece that are not in the confirmed set.
     Sift(Piece, Option<Arc<ConfirmedSet>>),
@@ -59,9 +59,8 @@ impl ForkJob {
     /// Does the work.
     pub fn run(self) -> ForkOutcome {
         let found = match self.work {
-            Work::List(blocks, above) => {
-                let txs = blocks.iter().flat_map(|block| read(block, 1..block.tx_count()));
-                Found::ConfirmedSet(ConfirmedSet::new(above.as_deref(), txs))
+            Work::List(blocks, listed) => {
+                Found::ConfirmedSet(ConfirmedSet::new(listed.as_deref(), &blocks))
             }
             Work::Sift(piece, ours) => {
                 let mut txs = match piece {
@@ -85,16 +84,32 @@ fn read(block: &BlockReader, positions: Range<u32>) -> impl Iterator<Item = Tx> 
 
 /// The transactions on our side of a fork.
 #[derive(Debug)]
-pub(super) struct ConfirmedSet(Vec<Fingerprint>);
+pub(super) struct ConfirmedSet {
+    blocks: Vec<BlockHash>,
+    fingerprints: Vec<Fingerprint>,
+}
 
 impl ConfirmedSet {
-    fn new(above: Option<&Self>, txs: impl Iterator<Item = Tx>) -> Self {
-        let above = above.map_or(&[][..], |above| &above.0);
-        let all = above.iter().copied().chain(txs.map(|tx| Fingerprint::of(&tx)));
+    fn new(listed: Option<&Self>, more: &[BlockReader]) -> Self {
+        let txs = more.iter().flat_map(|block| read(block, 1..block.tx_count()));
+        let all = (listed.into_iter().flat_map(|set| &set.fingerprints).copied())
+            .chain(txs.map(|tx| Fingerprint::of(&tx)));
         let mut fingerprints: Vec<_> = all.take(MAX_CONFIRMED_TXS).collect();
         // This sort merges with the part that is in order.
         fingerprints.sort_by_key(|fingerprint| fingerprint.prefix);
-        Self(fingerprints)
+        let blocks = listed.into_iter().flat_map(|set| &set.blocks).copied();
+        Self { blocks: blocks.chain(more.iter().map(BlockReader::hash)).collect(), fingerprints }
+    }
+
+    pub(super) fn has_block(&self, block: &BlockReader) -> bool {
+        self.blocks.contains(&block.hash())
+    }
+
+    /// Whether it is a part of the set that these blocks make.
+    pub(super) fn is_among(&self, blocks: &[BlockReader]) -> bool {
+        let txs: usize = blocks.iter().map(|block| block.tx_count() as usize).sum();
+        let is_among = |hash: &BlockHash| blocks.iter().any(|block| block.hash() == *hash);
+        txs <= MAX_CONFIRMED_TXS && self.blocks.iter().all(is_among)
     }
 
     pub(super) fn contains(&self, prefix: u32, is_digest: impl Fn(u64) -> bool) -> bool {
@@ -107,7 +122,7 @@ impl ConfirmedSet {
     }
 
     fn with_prefix(&self, prefix: u32) -> impl Iterator<Item = &Fingerprint> {
-        let first = self.0.partition_point(|other| other.prefix < prefix);
-        self.0[first..].iter().take_while(move |other| other.prefix == prefix)
+        let first = self.fingerprints.partition_point(|other| other.prefix < prefix);
+        self.fingerprints[first..].iter().take_while(move |other| other.prefix == prefix)
     }
 }

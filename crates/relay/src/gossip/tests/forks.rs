@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use ferro_chain::{
-    BlockDraft, BuilderKey, Chain, ChainParams, ChainView, HeaderId, MemoryStore, Script,
+    Block, BlockDraft, BuilderKey, Chain, ChainParams, ChainView, HeaderId, MemoryStore, Script,
     StandInVerifier,
 };
-use ferro_wire::LinkId;
+use ferro_wire::{LinkId, prefix_of};
 
 use super::mesh::Mesh;
 use super::*;
+use crate::forks::{ForkJob, Forks};
 
 /// Shows a member, whose tip holds `ours`, that a neighbour's tip of the same height holds `theirs`.
 fn tie(mesh: &mut Mesh, ours: (usize, &[Tx]), theirs: (u64, &[Tx])) {
@@ -30,25 +31,69 @@ fn show_rival(
 fn forked_chain(ours: &[Tx], theirs: &[Tx], is_whole: bool) -> (Chain, HeaderId) {
     let builders = [BuilderKey::public_key(&[7; 32])].into();
     let params = ChainParams { builders, ..ChainParams::default() };
-    let key = BuilderKey::new(&[7; 32], &params).unwrap();
     let (store, verifier) = (Arc::new(MemoryStore::default()), Arc::new(StandInVerifier::new(0)));
     let mut chain = Chain::open(params, store, verifier, Default::default()).unwrap();
-    let [ours, theirs] = [ours, theirs].map(|txs| {
-        let (parent, txs, payout) = (chain.tip(), txs.to_vec(), Script::faucet());
-        let draft =
-            BlockDraft { parent, unix_ms: 1_000 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };
-        Arc::new(draft.assemble(&key).unwrap())
-    });
+    let [ours, theirs] = [ours, theirs].map(|txs| next_block(&chain, txs));
     chain.add_block(ours, Default::default()).unwrap();
     let rival = chain.add_header(theirs.header()).unwrap();
     if is_whole {
         chain.add_block(theirs, Default::default()).unwrap();
     }
+    settle(&mut chain);
+    assert_eq!(chain.tip().height, 1);
+    (chain, rival)
+}
+
+fn next_block(chain: &Chain, txs: &[Tx]) -> Arc<Block> {
+    let (parent, txs, payout) = (chain.tip(), txs.to_vec(), Script::faucet());
+    let draft =
+        BlockDraft { parent, unix_ms: 1_000 << 31, txs, fee_sat: 0, payout, extra_nonce: 0 };
+    Arc::new(draft.assemble(&BuilderKey::new(&[7; 32], chain.params()).unwrap()).unwrap())
+}
+
+fn settle(chain: &mut Chain) {
     while let Some(job) = chain.poll_job() {
         chain.finish_and_move(job.run());
     }
-    assert_eq!(chain.tip().height, 1);
-    (chain, rival)
+}
+
+/// A job that is late ends only after the next block.
+#[test]
+fn each_block_is_read_once_while_a_peer_stays_behind() {
+    for is_late in [false, true] {
+        let txs = Vec::from_iter((0..6).map(|coin| payment(coin, 900)));
+        let (mut chain, rival) = forked_chain(&txs[..1], &[], false);
+        let (mut forks, mut jobs, mut read) = (Forks::default(), Vec::<ForkJob>::new(), 0);
+        for tx in &txs[1..] {
+            chain
+                .add_block(next_block(&chain, std::slice::from_ref(tx)), Default::default())
+                .unwrap();
+            settle(&mut chain);
+            forks.handle_tip_change(false);
+            forks.follow(&[(LinkId(1), rival)], &chain, |_| &[]);
+            assert!(jobs.is_empty() || forks.poll_job().is_none());
+            jobs.drain(..).for_each(|job| forks.handle_read(job.run()));
+            assert_eq!(forks.height_of(LinkId(1)), None);
+            jobs.extend(forks.poll_job().inspect(|job| read += job.tx_count()));
+            jobs.extract_if(.., |_| !is_late).for_each(|job| forks.handle_read(job.run()));
+        }
+        jobs.into_iter().for_each(|job| forks.handle_read(job.run()));
+        assert_eq!((read, forks.height_of(LinkId(1))), (2 * 6, Some(1)));
+        assert!(txs.iter().all(|tx| forks.has_confirmed(prefix_of(tx.txid()), |_| true)));
+    }
+}
+
+#[test]
+fn what_was_being_listed_at_a_reorganization_does_not_count_as_confirmed() {
+    let (tx, mut forks) = (payment(0, 900), Forks::default());
+    let (chain, rival) = forked_chain(std::slice::from_ref(&tx), &[], false);
+    forks.follow(&[(LinkId(1), rival)], &chain, |_| &[]);
+    let job = forks.poll_job().unwrap();
+    forks.handle_tip_change(true);
+    forks.handle_read(job.run());
+    assert!(!forks.has_confirmed(prefix_of(tx.txid()), |_| true));
+    forks.follow(&[(LinkId(1), rival)], &chain, |_| &[]);
+    assert!(forks.poll_job().is_some());
 }
 
 #[test]
