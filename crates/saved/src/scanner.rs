@@ -157,13 +157,16 @@ impl BlockScanner {
                         self.rivals.insert(coin, (height, tx.clone()));
                     }
                 }
-                find(txs, false, catalog, &mut wake);
+                find(txs, catalog, &mut wake);
             };
             match block {
-                Unread::Connected(block) => find(&block.txs()[slice], false, catalog, &mut wake),
+                Unread::Connected(block) => find(&block.txs()[slice], catalog, &mut wake),
                 Unread::Undone(block) => {
-                    let txs = block.read(slice.start as u32..slice.end as u32);
-                    find(&txs, true, catalog, &mut wake);
+                    // An undone transaction also concerns the records that spend from it.
+                    let (txids, coins) = block.names(slice.start as u32..slice.end as u32);
+                    let coins = coins.into_iter().map(Subject::Coin);
+                    let subjects = coins.chain(txids.into_iter().map(Subject::Tx));
+                    catalog.find_all(subjects, |slot, _| wake(slot, false));
                 }
                 Unread::Stored(height, block) => {
                     let txs = block.read(slice.start as u32..slice.end as u32);
@@ -274,21 +277,17 @@ fn has_few_open(records: &Records, block: &dyn BlockContents) -> bool {
         && waiting <= records.cache.waiting_count() as u64
 }
 
-/// Shows `wake` the records that `txs` concern.
-fn find(txs: &[Tx], is_undone: bool, catalog: &Catalog, wake: &mut impl FnMut(RecordSlot, bool)) {
-    let coins = prefetch::with_inputs(txs).flat_map(|tx| {
-        // An undone transaction also concerns the records that spend from it.
-        let outputs = if is_undone { tx.output_count() as u32 } else { 0 };
-        tx.outpoints().chain((0..outputs).map(|vout| OutPoint::new(tx.txid(), vout)))
-    });
+/// Shows `wake` the records that `txs` concern, which have confirmed.
+fn find(txs: &[Tx], catalog: &Catalog, wake: &mut impl FnMut(RecordSlot, bool)) {
+    let coins = prefetch::with_inputs(txs).flat_map(Tx::outpoints);
     let mut wake_if_open = |slot, entry: &Entry, confirms| {
-        if is_undone || may_lose_coins(entry) {
+        if may_lose_coins(entry) {
             wake(slot, confirms);
         }
     };
     catalog.find_all(coins.map(Subject::Coin), |slot, entry| wake_if_open(slot, entry, false));
     let txids = txs.iter().map(|tx| Subject::Tx(tx.txid()));
-    catalog.find_all(txids, |slot, entry| wake_if_open(slot, entry, !is_undone));
+    catalog.find_all(txids, |slot, entry| wake_if_open(slot, entry, true));
 }
 
 /// Those of `txs` that spend a coin of a record which does not have them, each with that coin.

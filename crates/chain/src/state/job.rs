@@ -10,7 +10,8 @@ use super::{CheckedTxs, NextTip, TipChange, UndoneBlock};
 use crate::store::BlockReader;
 use crate::{Block, BlockError, BlockHash, ChainStore, Commit, Step, StoreError, Tip, Verifier};
 
-/// Undone blocks are read several times, so those that are together about as long as one full block stay in memory.
+/// Undone blocks are read several times, so about one full block's length of them stays in memory. Those are the lowest,
+/// which have the best of what returns.
 const HELD_UNDONE_BYTES: u64 = 64 << 20;
 
 /// Work that is too long for the main loop. Run it, and give the outcome to
@@ -147,9 +148,10 @@ impl Move {
         let first_step = self.coins.unsaved.len();
         let top = self.base.height + self.disconnect.len() as u32;
         let (mut disconnected, mut connected) = (Vec::new(), Vec::new());
-        let undone_bytes: u64 = self.disconnect.iter().map(|reader| reader.size).sum();
-        let has_room = self.disconnect.len() == 1 || undone_bytes <= HELD_UNDONE_BYTES;
+        let mut unread_bytes: u64 = self.disconnect.iter().map(|reader| reader.size).sum();
         for (below, reader) in (0..).zip(&self.disconnect) {
+            let has_room = self.disconnect.len() == 1 || unread_bytes <= HELD_UNDONE_BYTES;
+            unread_bytes -= reader.size;
             let reader = if has_room { BlockReader::of(reader.block()?) } else { reader.clone() };
             let block = Arc::new(UndoneBlock::new(reader)?);
             self.coins.unsaved.push(Step::Disconnect(top - below, block.clone()));

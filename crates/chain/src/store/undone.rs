@@ -21,6 +21,11 @@ pub trait UndoneTxs: Send + Sync {
     /// The one with this txid.
     fn find(&self, txid: &Txid) -> Option<Tx>;
 
+    /// The txids at `positions`, and some coins. Over ranges that cover the block, those are all that it spends or makes.
+    fn names(&self, positions: Range<u32>) -> (Vec<Txid>, Vec<OutPoint>) {
+        names_in(&self.read(positions))
+    }
+
     /// Ranges that cover all of them, in order.
     fn pieces(&self) -> Vec<Range<u32>> {
         pieces(self.tx_count()).collect()
@@ -28,7 +33,7 @@ pub trait UndoneTxs: Send + Sync {
 }
 
 /// Six full blocks take 430 MB when decoded, and a relay has room for less than half of what they
-/// hold. So the chain keeps only what it needs to answer for the coins, which is a seventh of that.
+/// hold. So the chain keeps only what it needs to answer for the coins, and the txids, which is a fifth of that.
 /// Whoever wants the transactions reads them a piece at a time.
 pub struct UndoneBlock {
     reader: BlockReader,
@@ -37,6 +42,7 @@ pub struct UndoneBlock {
     hasher: KeyedHasher,
     positions: PositionTable,
     coinbase: Txid,
+    txids: Vec<Txid>,
     output_counts: Vec<u32>,
     spent: Vec<OutPoint>,
     spent_positions: PositionTable,
@@ -49,7 +55,8 @@ impl UndoneBlock {
         let [a, b, c, d, e, f, g, h, ..] = *AsRef::<[u8; 32]>::as_ref(&reader.hash());
         let hasher = KeyedHasher::new(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
         let mut positions = PositionTable::with_capacity(reader.tx_count() as usize);
-        let (mut txids, mut spent, mut size_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut spent, mut size_bytes) = (Vec::new(), 0);
+        let mut txids = Vec::with_capacity(reader.tx_count() as usize);
         let mut output_counts = Vec::with_capacity(reader.tx_count() as usize);
         for piece in pieces(reader.tx_count()) {
             for batch in prefetch::in_batches(&reader.transactions(piece)?) {
@@ -85,6 +92,7 @@ impl UndoneBlock {
             hasher,
             positions,
             coinbase,
+            txids,
             output_counts,
             spent,
             spent_positions,
@@ -94,7 +102,8 @@ impl UndoneBlock {
     /// Lets go of what only the coins need, once they no longer do. Its transactions can still be found.
     pub(crate) fn without_coins(self) -> Self {
         let spent_positions = PositionTable::with_capacity(0);
-        Self { output_counts: Vec::new(), spent: Vec::new(), spent_positions, ..self }
+        let (txids, output_counts, spent) = Default::default();
+        Self { txids, output_counts, spent, spent_positions, ..self }
     }
 
     /// Its hash.
@@ -146,6 +155,20 @@ impl UndoneTxs for UndoneBlock {
         self.reader.read(positions)
     }
 
+    /// The main loop asks this of every undone block, so it needs no read.
+    fn names(&self, positions: Range<u32>) -> (Vec<Txid>, Vec<OutPoint>) {
+        let count = self.txids.len();
+        if count == 0 {
+            return names_in(&self.read(positions));
+        }
+        let [start, end] = [positions.start, positions.end].map(|at| count.min(at as usize));
+        let txids = &self.txids[start..end];
+        let spent = &self.spent[self.spent.len() * start / count..self.spent.len() * end / count];
+        let made = txids.iter().zip(&self.output_counts[start..end]);
+        let made = made.flat_map(|(txid, outputs)| outputs_of(*txid, *outputs));
+        (txids.to_vec(), spent.iter().copied().chain(made).collect())
+    }
+
     fn find(&self, txid: &Txid) -> Option<Tx> {
         let mut found = None;
         self.positions.find(self.hasher.hash_id(txid), |at| {
@@ -189,6 +212,16 @@ impl fmt::Debug for UndoneBlock {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "UndoneBlock({})", self.hash())
     }
+}
+
+fn names_in(txs: &[Tx]) -> (Vec<Txid>, Vec<OutPoint>) {
+    let coins = prefetch::with_inputs(txs)
+        .flat_map(|tx| tx.outpoints().chain(outputs_of(tx.txid(), tx.output_count() as u32)));
+    (txs.iter().map(Tx::txid).collect(), coins.collect())
+}
+
+fn outputs_of(txid: Txid, count: u32) -> impl Iterator<Item = OutPoint> {
+    (0..count).map(move |vout| OutPoint { txid, vout })
 }
 
 fn pieces(tx_count: u32) -> impl Iterator<Item = Range<u32>> {

@@ -1,5 +1,6 @@
 //! Forks, pruning and a failing store.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ferro_chain::{
@@ -7,7 +8,7 @@ use ferro_chain::{
     InvalidateError, Retention, StoreError, UndoneBlock, UndoneTxs, genesis_outpoint,
 };
 
-use crate::rig::{Rig, spend};
+use crate::rig::{Rig, child_of, spend};
 
 /// How many blocks each move of the tip disconnected and connected.
 fn moves(events: Vec<ChainEvent>) -> Vec<(usize, usize)> {
@@ -202,6 +203,26 @@ fn an_undone_block_can_be_read_without_its_file() {
     let block = UndoneBlock::new(rig.chain.reader(rig.chain.tip_id()).unwrap()).unwrap();
     rig.store.lose_body(&hash);
     assert_eq!(block.read(1..3), txs);
+}
+
+#[test]
+fn an_undone_block_names_its_transactions_and_their_coins_in_slices_of_any_size() {
+    let mut rig = Rig::new();
+    let mut txs: Vec<_> = (0..5).map(|coin| spend(coin).witness_pad(20_000).build()).collect();
+    txs.push(child_of(&txs[1]).build());
+    let txs = rig.mine(txs).unwrap().txs().to_vec();
+    rig.restart();
+    let block = UndoneBlock::new(rig.chain.reader(rig.chain.tip_id()).unwrap()).unwrap();
+    let names = |block: &dyn UndoneTxs, step: u32| {
+        let slices =
+            (0..txs.len() as u32).step_by(step as usize).map(|at| block.names(at..at + step));
+        let (txids, coins): (Vec<_>, Vec<_>) = slices.unzip();
+        let coins = coins.concat().into_iter().filter(|coin| !coin.is_null());
+        (txids.concat(), BTreeSet::from_iter(coins))
+    };
+    for step in 1..9 {
+        assert_eq!(names(&block, step), names(&txs, 1));
+    }
 }
 
 #[test]
