@@ -76,7 +76,8 @@ impl Node {
     /// The class of work by which the node is catching up, if it is: first with the chain, and then with its fellows' pools.
     pub fn catches_up_by(&self) -> Option<Work> {
         let trails = self.readiness.trails_for(&self.situation()) >= USUAL_TIP;
-        if trails && (self.is_tip_late() || self.is_next_tip_near()) {
+        // The longer the pool prepares, the more changes meanwhile, and has to be planned again.
+        if trails && (self.pool.is_preparing() || self.is_tip_late() || self.is_next_tip_near()) {
             return Some(Work::Tip);
         }
         self.gossip.is_refilling(self.clock.now).then_some(Work::Fresh)
