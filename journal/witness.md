@@ -29,11 +29,35 @@ Those marked *model* were tried in an exhaustive model of one channel, with 2.4 
 
 ## In a group
 
-A member with an old or empty disk is normal, so [it judges](../crates/node/src/group/accusation.rs) only once it has caught up, by the log's runs. It then says that it has records which the log lacks. That already makes every member's reads unsure, so no new message was needed. A new log counts each member as having such records until it says otherwise, and a member does not say so before it has judged.
+**A log is not complete before it has answered every witness that is known.** A member with an old or empty disk is normal, so [it judges](../crates/group/src/member/witnessing.rs) only once it has caught up, by the log's runs. If it accuses, it says that it has records which the log lacks, and that makes every member's reads unsure.
 
-The accusation is kept in the witness, and not in `store`. A member that starts with that mark throws its records away and waits for a refill, and here nobody could give one.
+At first that was all, and [a leader fired a revoked state](bugs/lagging-leader-fires-before-the-accusation.md) 70 ms before the others had judged. These were weighed by reading:
 
-A resumed group already doubts itself until the member that it left out has answered. So only that member judges, and not if it hands in as much as its witness has seen.
+| Option | Verdict |
+|---|---|
+| A member says that it has such records from its start until it has judged | That word outlasts its member. One that died while catching up would stop every close and read of a sound group, and so would a long refill. |
+| A member confirms no lead until it has judged | It catches up by such a confirmation. |
+| The leader waits until a majority has judged | A witness is written after the store, so after a kill only one may know of the last call. |
+| **Each member tells the others what its witness has seen** | Chosen. It goes ahead of the greeting, so a leader has it from every member that it has heard, and answers it from its own runs at once. |
+
+Only the member itself accuses, since it may be about to hand in what is lacking. If it goes silent first, the leader does that for it, after a majority has confirmed its lead. Otherwise the closes would wait with no mark for the operator to clear.
+
+The accusation is kept in the witness, and not in `store`. A member that starts with that mark throws its records away and waits for a refill, and here nobody could give one. Once the closes are held, the witness follows the log again, so [a restart holds no more](bugs/accused-members-restart-holds-closes-again.md).
+
+### A resumed group
+
+It doubts itself until the member that it left out has answered, so at first only that member judged. But [an empty node can answer in its place](bugs/resumed-group-ignores-its-witness.md). To accuse at once would hold every close, and need the operator, even where the missing member brings everything back. So a witness stays open until then. A member that hands in says where its log ended, and by Raft's rule a log that ends no earlier in the same era has the witness's entry.
+
+### Losses that were given up
+
+[Old key files accused a group that had recovered](bugs/key-files-from-before-a-recovery-accuse-a-sound-group.md). Weighed by reading:
+
+| The group notes | Verdict |
+|---|---|
+| The id of the lost group | Old disks keep their id, and a second recovery forgets the first. |
+| The runs that a restore brought | The key's files may be later than the backup. |
+| A count of losses, which goes on from the witness's | A group with one loss behind it would answer for any group that had none. |
+| **That count, and the group in which it began** | Chosen. `markcomplete` raises it, after the closes are held. |
 
 ## Wrong guesses
 
@@ -46,4 +70,5 @@ A resumed group already doubts itself until the member that it left out has answ
 - A machine that is rolled back whole, key files included, shows nothing.
 - A power cut can leave the witness as far behind as the page cache was. A copy from within that time passes.
 - A witness that cannot be opened for writing says only that there was a store. It would otherwise accuse at each start, for good, after one loss.
-- A member that has missed more than 128 runs of its group takes a log as long as its own for sound.
+- A member that has missed more than 128 runs of its group takes a log as long as its own for sound. So does one whose group has [forgotten its runs](runs-of-a-store.md#groups).
+- If the member that brought a resumed group its lost commits restarts before an open witness has heard that, the witness accuses needlessly.

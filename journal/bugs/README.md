@@ -8,15 +8,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-844 of 951 are fixed, and 10 are physical limits.
+848 of 951 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A close that was armed without a slot can still fire after a merge has listed it as disputed by a later state. Arm every close in a slot, and abandon such a close at once. ([Details](disputed-close-without-a-slot-still-fires.md))
 - If a justice fires at a stand-in and its channel is disarmed at the other store, clocks decide whether the merge keeps it. Have wallets arm again after a merge. ([Details](merge-drops-a-justice-that-has-fired.md))
 - At a full armed quota, or a half-full one if they are over 2 KiB, a record keeps no copy of its fee coin's pooled ancestors, and does not fire once those are evicted. Submit an unconfirmed fee coin's transaction to the same node. ([Details](arming-without-room-for-its-ancestors-sleeps.md))
-- If every member's data directory is put back, and one member had missed the latest state, that one can fire a revoked state before the others notice the loss. Run `--doubt` on the members before you start them on old directories. ([Details](lagging-leader-fires-before-the-accusation.md))
-- A group that goes on by `resumegroup` on an old copy of a member's data can fire a revoked state, once the missing member is replaced or given up. Run `--doubt` on the members before you resume. ([Details](resumed-group-ignores-its-witness.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -54,7 +52,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
 - While a group's leader lacks a block that its gateway has shown, every `submitladder` gets -20, but the gateway's `/health` is 200. The members still send the ladder to the builders, so repeat the call. ([Details](gateway-is-healthy-while-its-leader-is-behind.md))
 - While a group cannot commit, Core Lightning's close gets no child. ([Details](group-in-doubt-leaves-a-close-without-a-child.md))
-- A member that is replaced with key files from before its group's recovery makes the whole group incomplete, and every close is held. Copy `node.key.*` anew after a recovery. ([Details](key-files-from-before-a-recovery-accuse-a-sound-group.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
@@ -92,7 +89,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
-- If a member restarts between its group's loss and its `markcomplete`, the closes that wallets have armed again are held once more. `ferro status` says so. ([Details](accused-members-restart-holds-closes-again.md))
 - An accounts' file that changes several times a second is not applied until it rests. ([Details](busy-accounts-file-is-never-applied.md))
 - Without a courier, the status of a package that every builder refuses may list only some of them. Keep the courier on if you need each builder's quote. ([Details](carried-refusals-stay-incomplete.md))
 - `ferro node --check` passes a changed list of members, although the node then stays out of its group. Keep the members' ids as they are. ([Details](check-passes-changed-members.md))
@@ -364,7 +360,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [ladder-outbids-its-lost-bump](ladder-outbids-its-lost-bump.md) | 1 | broken promise | fixed |
 | [ladder-pays-for-a-commitment-that-needs-no-help](ladder-pays-for-a-commitment-that-needs-no-help.md) | 1 | broken promise | fixed |
 | [ladder-with-an-added-coin-is-not-superseded](ladder-with-an-added-coin-is-not-superseded.md) | 1 | broken promise | fixed |
-| [lagging-leader-fires-before-the-accusation](lagging-leader-fires-before-the-accusation.md) | 1 | broken promise | **open** |
+| [lagging-leader-fires-before-the-accusation](lagging-leader-fires-before-the-accusation.md) | 1 | broken promise | fixed |
 | [lagging-member-meets-a-deadline-early](lagging-member-meets-a-deadline-early.md) | 1 | broken promise | fixed |
 | [late-builder-raises-a-ladder](late-builder-raises-a-ladder.md) | 1 | broken promise | fixed |
 | [late-follower-parks-a-dear-rung](late-follower-parks-a-dear-rung.md) | 1 | broken promise | fixed |
@@ -391,7 +387,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [restore-revives-a-record-from-before-its-funding](restore-revives-a-record-from-before-its-funding.md) | 1 | broken promise | fixed |
 | [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | fixed |
 | [restored-group-climbs-no-ladder](restored-group-climbs-no-ladder.md) | 1 | broken promise | fixed |
-| [resumed-group-ignores-its-witness](resumed-group-ignores-its-witness.md) | 1 | broken promise | **open** |
+| [resumed-group-ignores-its-witness](resumed-group-ignores-its-witness.md) | 1 | broken promise | fixed |
 | [returning-group-publishes-a-state-revoked-at-its-stand-in](returning-group-publishes-a-state-revoked-at-its-stand-in.md) | 1 | broken promise | fixed |
 | [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [revoked-state-leaves-a-close-without-a-child](revoked-state-leaves-a-close-without-a-child.md) | 1 | broken promise | fixed |
@@ -688,7 +684,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [junked-rescues-never-pass-a-full-builder](junked-rescues-never-pass-a-full-builder.md) | 2 | broken promise | fixed |
 | [justice-waits-for-the-burial-of-other-channels](justice-waits-for-the-burial-of-other-channels.md) | 2 | broken promise | fixed |
 | [kept-ancestors-refuse-a-slots-next-state](kept-ancestors-refuse-a-slots-next-state.md) | 2 | broken promise | fixed |
-| [key-files-from-before-a-recovery-accuse-a-sound-group](key-files-from-before-a-recovery-accuse-a-sound-group.md) | 2 | broken promise | **open** |
+| [key-files-from-before-a-recovery-accuse-a-sound-group](key-files-from-before-a-recovery-accuse-a-sound-group.md) | 2 | broken promise | fixed |
 | [ladder-shows-no-rung](ladder-shows-no-rung.md) | 2 | broken promise | fixed |
 | [ladder-waits-for-one-that-no-builder-holds](ladder-waits-for-one-that-no-builder-holds.md) | 2 | broken promise | fixed |
 | [large-parcel-stops-at-a-refusing-builder](large-parcel-stops-at-a-refusing-builder.md) | 2 | broken promise | fixed |
@@ -911,7 +907,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [a-stall-ends-a-backup](a-stall-ends-a-backup.md) | 3 | broken promise | fixed |
 | [abandonment-of-an-armed-record-never-ends](abandonment-of-an-armed-record-never-ends.md) | 3 | broken promise | fixed |
 | [account-cannot-pay-for-144-blocks-after-its-bumps](account-cannot-pay-for-144-blocks-after-its-bumps.md) | 3 | broken promise | fixed |
-| [accused-members-restart-holds-closes-again](accused-members-restart-holds-closes-again.md) | 3 | broken promise | **open** |
+| [accused-members-restart-holds-closes-again](accused-members-restart-holds-closes-again.md) | 3 | broken promise | fixed |
 | [added-node-that-dialled-first-carries-nothing](added-node-that-dialled-first-carries-nothing.md) | 3 | broken promise | fixed |
 | [addnode-is-overruled-by-a-name](addnode-is-overruled-by-a-name.md) | 3 | broken promise | fixed |
 | [armed-record-sends-an-abandoned-parent](armed-record-sends-an-abandoned-parent.md) | 3 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # accused-members-restart-holds-closes-again
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of the manual's recovery of a group, with a restart
 - **Cases:** `restart_of_a_member_holds_no_close_that_was_armed_since_the_loss`
-- **Tests:** none
-
-## Known issue
-
-If a member restarts between its group's loss and its `markcomplete`, the closes that wallets have armed again are held once more. `ferro status` says so.
+- **Tests:** `a_restart_holds_no_close_that_was_armed_since_the_loss`, `a_second_loss_holds_what_was_armed_since_the_first`
 
 ## How it showed
 
@@ -17,4 +13,12 @@ A group was emptied and restored, and the wallet armed its latest state again, s
 
 ## Cause
 
-By the code: the witness keeps only that there was an accusation (`node/src/group/accusation.rs`). So each start makes it anew, and `Saved::accuse` doubts every close up to the present serial.
+The witness kept only that there was an accusation. So each start made it anew, and doubted every close up to the present serial.
+
+## Fix
+
+Once the log holds the closes, the witness follows it again, and notes the loss beside its position. A start that finds that position included is incomplete, and holds nothing more. One that does not has met a second loss.
+
+## Cost
+
+A byte in the witness. A restarted member shows its own mark only once it has caught up. No read is sure before that.

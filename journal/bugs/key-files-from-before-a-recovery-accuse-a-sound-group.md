@@ -1,15 +1,11 @@
 # key-files-from-before-a-recovery-accuse-a-sound-group
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of the guide's replacement of a member, after a recovery
 - **Cases:** `replaced_member_accuses_no_group_that_has_recovered`
-- **Tests:** none
-
-## Known issue
-
-A member that is replaced with key files from before its group's recovery makes the whole group incomplete, and every close is held. Copy `node.key.*` anew after a recovery.
+- **Tests:** `a_witness_from_before_a_recovery_accuses_nobody`, `a_recovery_answers_for_no_other_group`
 
 ## How it showed
 
@@ -17,4 +13,12 @@ The key's files were copied, as the manual asks. The group was later emptied, re
 
 ## Cause
 
-By the code: the recovered group has a new id, and `Accusation::review` in `node/src/group/accusation.rs` accuses any group but the witness's. The log does not note which group's loss `markcomplete` has already written off.
+The recovered group has a new id, and a witness accused any group but its own. Nothing noted which losses `markcomplete` had given up. The same happened after a recovery from old disks, which keeps the id.
+
+## Fix
+
+A group counts the losses that its operator has given up, and [a witness with a lower count accuses nobody](../witness.md#losses-that-were-given-up).
+
+## Cost
+
+16 bytes in the log's header, in the witness and ahead of each greeting.

@@ -1,15 +1,11 @@
 # lagging-leader-fires-before-the-accusation
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of old disks in a group with a member down
 - **Cases:** `member_that_was_down_fires_no_revoked_state_from_old_disks`
-- **Tests:** none
-
-## Known issue
-
-If every member's data directory is put back, and one member had missed the latest state, that one can fire a revoked state before the others notice the loss. Run `--doubt` on the members before you start them on old directories.
+- **Tests:** `no_leader_fires_a_state_that_any_witness_knows_to_be_old`, `a_witness_counts_although_its_member_dies_before_it_has_caught_up`, `a_close_fires_although_a_member_dies_before_it_has_caught_up`
 
 ## How it showed
 
@@ -19,4 +15,14 @@ The manual says that a node holds each close that was there at a loss.
 
 ## Cause
 
-By the code: a member judges by its witness only once it has caught up. Until then `node/src/group/mod.rs` says that it has unlogged records only in a new log. In an old one the leader finds its log complete, and the same members confirm its lead for the firing.
+A member judged by its witness only once it had caught up, and said nothing until then. So a leader whose own witness showed no loss found its log complete, and the very members that were about to accuse it confirmed its lead for the firing.
+
+## Fix
+
+A member [tells the others what its witness has seen](../witness.md#in-a-group), ahead of its first greeting. A log is not complete while it lacks that. If the member then goes silent, the leader makes the accusation in its place.
+
+A list of runs that a leader had named just after its own refill could never answer a witness. That would now have held closes for good, so it counts like a full list.
+
+## Cost
+
+A note of about 50 bytes more ahead of each greeting, or 110 while a witness is open. No close waits for a member that is catching up.

@@ -1,15 +1,11 @@
 # resumed-group-ignores-its-witness
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's review of the witness, and its test of `resumegroup` on an old disk
 - **Cases:** `group_that_is_resumed_on_an_old_disk_publishes_no_revoked_state`, `empty_third_member_frees_no_revoked_state_of_a_resumed_group`
-- **Tests:** none
-
-## Known issue
-
-A group that goes on by `resumegroup` on an old copy of a member's data can fire a revoked state, once the missing member is replaced or given up. Run `--doubt` on the members before you resume.
+- **Tests:** `a_resumed_group_holds_its_closes_if_nobody_brings_what_a_witness_has_seen`, `a_resumed_group_goes_on_unaided_once_a_member_has_brought_what_it_lacked`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ The manual says that a node holds each close that was there at a loss, and that 
 
 ## Cause
 
-`Accusation::review` in `node/src/group/accusation.rs` takes the log to include what the witness has seen whenever a member is left out. So the member that knows of the loss drops that knowledge, and overwrites its witness. The end of the wait for the missing member doubts no close.
+A member took the log to include what its witness had seen whenever a member was left out. So it dropped that knowledge, and overwrote its witness. The end of the wait for the missing member doubted no close.
+
+## Fix
+
+The witness [stays open](../witness.md#in-a-group) until that wait ends. It is answered only by a member that has handed in a log which reaches as far. Otherwise its member accuses the group, and `markcomplete` on that member holds the closes before it gives anything up.
+
+## Cost
+
+If `markcomplete` is called on another member, the one with the old disk then asks for its own. The witness also keeps a term.

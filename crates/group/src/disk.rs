@@ -6,13 +6,12 @@ use ferro_wire::{Reader, WireError, Writer};
 use raft::eraftpb::Entry;
 
 use crate::Level;
-use crate::eras::Eras;
+use crate::eras::{Eras, read_position, write_position};
 use crate::lineage::Lineage;
 use crate::log::{Header, Log};
-use crate::message::{
-    read_entry, read_group, read_position, write_entry, write_group, write_position,
-};
+use crate::message::{read_entry, read_group, write_entry, write_group};
 use crate::roster::Roster;
+use crate::witness::Generation;
 
 pub(crate) const HEADER_KEY: u64 = 0;
 const VERSION: u8 = 4;
@@ -63,6 +62,7 @@ impl StoredLog {
             };
             if version == VERSION {
                 self.log.header.level = Level(reader.u8()?);
+                self.log.header.generation = Generation::read(&mut reader)?;
             }
         } else if key <= self.log.header.base.index {
             match self.dropped.last_mut() {
@@ -87,7 +87,7 @@ pub(crate) fn encode_header(Log { header, lineage, .. }: &Log) -> Vec<u8> {
         .varint(header.commit);
     header.eras.write(header.roster.write(write_position(&mut bytes, header.base)));
     lineage.write(&mut bytes);
-    bytes.u8(header.level.0);
+    header.generation.write(bytes.u8(header.level.0));
     bytes
 }
 
@@ -100,7 +100,7 @@ fn read_header(reader: &mut Reader<'_>) -> Result<Header, WireError> {
         base: read_position(reader)?,
         roster: Roster::read(reader)?,
         eras: Eras::read(reader)?,
-        level: Level::THIRD,
+        ..Header::default()
     })
 }
 

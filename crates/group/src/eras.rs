@@ -31,9 +31,21 @@ pub(crate) fn first_term_in(era: u64) -> u64 {
     era << TERM_BITS
 }
 
+pub(crate) fn last_term_in(era: u64) -> u64 {
+    first_term_in(era) | u64::from(u32::MAX)
+}
+
 /// The first term of a later era. Two resumptions that do not know of each other must not pick the same.
 pub(crate) fn new_era(term: u64, random: u16) -> u64 {
     (era_of(term) + 1 + u64::from(random)) << TERM_BITS
+}
+
+pub(crate) fn write_position(bytes: &mut Vec<u8>, position: Position) -> &mut Vec<u8> {
+    bytes.varint(position.term).varint(position.index)
+}
+
+pub(crate) fn read_position(reader: &mut Reader<'_>) -> Result<Position, WireError> {
+    Ok(Position { term: reader.varint()?, index: reader.varint()? })
 }
 
 impl Eras {

@@ -6,11 +6,12 @@
 //! | Part | What it does |
 //! |---|---|
 //! | `log`, `disk`, `writer` | The entries in memory, their stored form, and the one write that is under way. |
-//! | `message`, `sessions` | What members say, and how they discard the votes and acknowledgements of a run that is over. |
+//! | `message`, `preface`, `sessions` | What members say, and how they discard the votes and acknowledgements of a run that is over. |
 //! | `recovery` | What a member must learn from the others before it votes or stands. |
 //! | `roster`, `eras` | Which members have what the log lacks, and where a resumed log may have lost commits. |
 //! | `level` | What the log may hold while members are being upgraded. |
 //! | `lineage` | Which backups of the group the log is known to include. |
+//! | `witness` | What a key has seen of its group, which shows a loss of every disk. |
 //! | `refill` | The snapshot, in pieces, for a member that the log no longer reaches. |
 //! | `reads` | Confirmation that what is applied is all that was committed. |
 //! | `notes` | How much a member may ask of its leader at once. |
@@ -35,6 +36,7 @@ mod log;
 mod member;
 mod message;
 mod notes;
+mod preface;
 mod reads;
 mod recovery;
 mod refill;
@@ -43,6 +45,7 @@ mod sessions;
 mod status;
 #[cfg(test)]
 mod tests;
+mod witness;
 mod writer;
 
 pub use api::{
@@ -57,3 +60,4 @@ pub use member::{Excerpt, Member};
 pub use message::MAX_MESSAGE_BYTES;
 pub use recovery::ResumeError;
 pub use status::{GroupRole, GroupStatus, GroupTrouble, LeftOut, MemberStatus};
+pub use witness::{Reach, Verdict};

@@ -7,6 +7,8 @@
 use ferro_wire::{Reader, WireError, Writer};
 use raft::eraftpb::Entry;
 
+use crate::eras::Position;
+
 /// The run of a leader that names none, as in 5c6418f6.
 const UNNAMED: u64 = 0;
 /// Stands for the runs that a snapshot has skipped.
@@ -50,16 +52,18 @@ impl Lineage {
     /// Whether such a state has what `run` had committed by `index`. `None` until it is told what a snapshot skipped.
     pub fn includes(&self, (run, index): (u64, u64), applied: u64) -> Option<bool> {
         let known = self.at(applied).into_iter().find(|known| known.0 == run);
-        // A full list has dropped its oldest runs.
-        let may_have_dropped = self.runs.len() >= MAX_RUNS && index <= applied;
-        (self.index >= applied && !self.runs.contains(&FORGOTTEN))
+        // A full list has dropped its oldest runs. One that a leader has named just after its refill never gets them.
+        let has_skipped = self.runs.contains(&FORGOTTEN);
+        let may_have_dropped = (has_skipped || self.runs.len() >= MAX_RUNS) && index <= applied;
+        (self.index >= applied && (!has_skipped || self.latest(applied).is_some()))
             .then(|| known.map_or(may_have_dropped, |known| known.1 >= index))
     }
 
     /// The last of [those](Self::at), if a leader has named it and no snapshot has overtaken the log.
-    pub fn latest(&self, applied: u64) -> Option<(u64, u64)> {
+    pub fn latest(&self, applied: u64) -> Option<(u64, Position)> {
         let (run, index) = *self.runs.last()?;
-        (run != UNNAMED && self.index >= applied).then_some((run, index.min(applied)))
+        let position = Position { term: self.term, index: index.min(applied) };
+        (run != UNNAMED && self.index >= applied).then_some((run, position))
     }
 
     /// The context of an entry by which `run` goes on from these runs, and from those that were `restored`.

@@ -9,6 +9,7 @@ use crate::eras::Eras;
 pub(crate) use crate::eras::Position;
 use crate::lineage::Lineage;
 use crate::roster::Roster;
+use crate::witness::Generation;
 use crate::{GroupId, Level};
 
 impl Position {
@@ -30,6 +31,7 @@ pub(crate) struct Header {
     pub roster: Roster,
     pub eras: Eras,
     pub level: Level,
+    pub generation: Generation,
 }
 
 #[derive(Debug, Default)]
@@ -109,8 +111,8 @@ impl Log {
 
     /// What is left of it without any entry, even those that it has dropped.
     pub fn emptied(&self) -> Self {
-        let Header { group, term, vote, roster, level, .. } = self.header;
-        let header = Header { group, term, vote, roster, level, ..Header::default() };
+        let Header { group, term, vote, roster, level, generation, .. } = self.header;
+        let header = Header { group, term, vote, roster, level, generation, ..Header::default() };
         Self { header, voters: self.voters.clone(), ..Self::default() }
     }
 

@@ -5,10 +5,10 @@ use ferro_wire::{Reader, WireError, Writer};
 use raft::eraftpb::{Entry, Message as RaftMessage, MessageType};
 
 use crate::GroupId;
-use crate::eras::Eras;
+use crate::eras::{Eras, read_position, write_position};
 use crate::fitness::Merit;
-use crate::level::Levels;
 use crate::log::Position;
+use crate::preface::Preface;
 use crate::roster::Roster;
 
 /// No entry, note or piece is longer.
@@ -58,7 +58,7 @@ pub(crate) enum Message {
     /// d8508d99 logs no slot, account or label unless each link opens with all the [`OPENINGS`].
     Opening(&'static [u8]),
     /// It goes ahead of greetings.
-    Levels(Levels),
+    Preface(Box<Preface>),
 }
 
 /// Says where a member stands. It opens a session, and is the question and the answer of recovery.
@@ -141,7 +141,7 @@ impl Message {
             Self::Claim => bytes.u8(6),
             Self::Acting => write_blob(bytes.u8(4), &[]),
             Self::Opening(note) => write_blob(bytes.u8(4), note),
-            Self::Levels(levels) => write_blob(bytes.u8(4), &levels.to_note()),
+            Self::Preface(preface) => write_blob(bytes.u8(4), &preface.to_note()),
         };
         bytes
     }
@@ -171,7 +171,7 @@ impl Message {
             4 => match read_blob(&mut reader)? {
                 note if note.is_empty() => Self::Acting,
                 note => (OPENINGS.into_iter().find(|it| **it == *note).map(Self::Opening))
-                    .or_else(|| Levels::from_note(&note).map(Self::Levels))
+                    .or_else(|| Preface::from_note(&note).map(Box::new).map(Self::Preface))
                     .unwrap_or(Self::Note(note)),
             },
             5 => {
@@ -296,14 +296,6 @@ pub(crate) fn write_entry<'a>(bytes: &'a mut Vec<u8>, entry: &Entry) -> &'a mut 
 pub(crate) fn read_entry(reader: &mut Reader<'_>, index: u64) -> Result<Entry, WireError> {
     let (term, context, data) = (reader.varint()?, read_blob(reader)?, read_blob(reader)?);
     Ok(Entry { index, term, context, data, ..Entry::default() })
-}
-
-pub(crate) fn write_position(bytes: &mut Vec<u8>, position: Position) -> &mut Vec<u8> {
-    bytes.varint(position.term).varint(position.index)
-}
-
-pub(crate) fn read_position(reader: &mut Reader<'_>) -> Result<Position, WireError> {
-    Ok(Position { term: reader.varint()?, index: reader.varint()? })
 }
 
 pub(crate) fn write_group(bytes: &mut Vec<u8>, group: Option<GroupId>) -> &mut Vec<u8> {

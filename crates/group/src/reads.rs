@@ -62,6 +62,10 @@ impl Reads {
         (self.asked, self.answered) = (self.confirmed, self.confirmed);
     }
 
+    pub fn is_confirmed(&self, token: u64) -> bool {
+        token <= self.confirmed
+    }
+
     pub fn poll_confirmed(&mut self, applied: u64) -> Option<u64> {
         (self.confirmed, _) = self.answers.pop_front_if(|(_, index)| *index <= applied)?;
         Some(self.confirmed)

@@ -19,11 +19,11 @@ use ferro_wire::{Moment, NodeId};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::Level;
 use crate::fitness::Merit;
-use crate::level::Levels;
 use crate::log::{Header, Position};
 use crate::message::{Hello, Message, OPENINGS, Report};
+use crate::preface::Preface;
+use crate::{Level, Reach};
 
 /// How often a member says where it stands, if nothing has changed.
 const HELLO_EVERY: Duration = Duration::from_millis(100);
@@ -44,6 +44,9 @@ pub(crate) struct Sessions {
     pub seat: usize,
     /// The highest level that it reads.
     pub readable: Level,
+    /// See [`Preface`].
+    pub seen: Option<Reach>,
+    pub kept: Position,
 }
 
 /// Another member.
@@ -60,9 +63,11 @@ pub(crate) struct Other {
     /// Until when it is known to be of a release that is below the group's level.
     pub outdated_until: Moment,
     /// What its last greeting came with, and what it has said since.
-    pub levels: Levels,
-    announced: Levels,
+    pub preface: Preface,
+    announced: Preface,
     announce_at: Moment,
+    /// Once this is confirmed, the state has all that was committed before its witness was heard of. Or 0.
+    pub witness_token: u64,
     /// The openings that have yet to be sent to it.
     openings: &'static [&'static [u8]],
     /// When it last had applied every commit, or more than before.
@@ -103,8 +108,9 @@ impl Sessions {
             answer: None,
             stranger_until: Moment::START,
             outdated_until: Moment::START,
-            levels: Levels::default(),
-            announced: Levels::default(),
+            preface: Preface::default(),
+            witness_token: 0,
+            announced: Preface::default(),
             announce_at: Moment::START,
             openings: &[],
             kept_up_at: Moment::START,
@@ -126,6 +132,8 @@ impl Sessions {
             epoch: random.random(),
             challenge: random.random(),
             readable: Level::LATEST,
+            seen: None,
+            kept: Position::default(),
             seat: members.partition_point(|id| *id < me),
             members: members.iter().fold(0, |sum, id| raft_id(*id).wrapping_add(sum)),
         }
@@ -165,7 +173,7 @@ impl Sessions {
 
     /// The highest level that all the others read, if all are there.
     pub fn level_of_all(&self, now: Moment) -> Level {
-        let levels = self.others.iter().map(|it| it.report_at(now).map(|_| it.levels.readable));
+        let levels = self.others.iter().map(|it| it.report_at(now).map(|_| it.preface.readable));
         levels.min().flatten().unwrap_or_default()
     }
 
@@ -213,10 +221,12 @@ impl Sessions {
             has_progressed: now >= other.heard_until
                 || old.is_none_or(|old| old.report.applied != hello.report.applied),
         };
-        (other.heard_until, other.levels) = (now + SILENT_AFTER, other.announced.of_run(hello.run));
+        (other.heard_until, other.preface) =
+            (now + SILENT_AFTER, other.announced.of_run(hello.run));
         other.best_last = other.best_last.max(hello.report.last);
         other.answer = (hello.your_run == self.run).then_some(hello.report);
         if changes.has_restarted {
+            other.witness_token = 0;
             self.epoch = random.random();
         }
         if changes.is_new_challenge {
@@ -254,26 +264,28 @@ impl Sessions {
         self.greet(id);
     }
 
-    pub fn handle_levels(&mut self, id: NodeId, levels: Levels) {
-        self.change(id, |other| other.announced = levels);
+    pub fn handle_preface(&mut self, id: NodeId, preface: Preface) {
+        self.change(id, |other| other.announced = preface);
     }
 
-    /// Has the levels sent anew, and a greeting after them.
+    /// Has the preface sent anew, and a greeting after them.
     pub fn announce_to_all(&mut self) {
         self.others.iter_mut().for_each(|other| other.announce_at = Moment::START);
         self.greet_all();
     }
 
-    /// What must go ahead of the greetings. The levels are repeated, since any message may be lost.
-    pub fn poll_opening(&mut self, of_group: Level, now: Moment) -> Option<(NodeId, Message)> {
-        let levels = Levels::new(self.run, self.readable, of_group);
+    /// What must go ahead of the greetings. The preface is repeated, since any message may be lost.
+    pub fn poll_opening(&mut self, header: &Header, now: Moment) -> Option<(NodeId, Message)> {
+        let Self { run, readable, seen, kept, .. } = *self;
+        let Header { level: of_group, generation, .. } = *header;
+        let preface = Preface { run, readable, of_group, generation, seen, kept };
         self.others.iter_mut().find_map(|other| {
             if let Some(opening) = other.openings.split_off_first() {
                 return Some((other.id, Message::Opening(opening)));
             }
             (other.announce_at.max(other.greet_at) <= now).then(|| {
                 other.announce_at = now + HELLO_EVERY;
-                (other.id, Message::Levels(levels))
+                (other.id, Message::Preface(Box::new(preface)))
             })
         })
     }

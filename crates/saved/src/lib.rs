@@ -564,12 +564,14 @@ impl Saved {
         self.reconciler.incomplete
     }
 
-    /// Sets the mark of a member whose whole group has lost entries. Its closes are held. Its ladders climb, which can
-    /// only cost a fee.
-    pub fn accuse(&mut self, loss: Loss) {
+    /// Sets the mark of a member whose whole group has lost entries. If that `is_new`, its closes are held. Its
+    /// ladders climb, which can only cost a fee.
+    pub fn accuse(&mut self, loss: Loss, is_new: bool) {
         let mark = self.reconciler.incomplete.insert(Incomplete { loss, position: 0 });
         tracing::error!("{mark}");
-        self.watcher.doubt();
+        if is_new {
+            self.watcher.doubt();
+        }
     }
 
     /// Clears the mark, and returns whether there was one.

@@ -1,7 +1,7 @@
 //! What the data directory knows of its saved store, kept outside that store so that it outlasts its loss.
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ferro_node::{GroupReach, Incomplete, Loss, StoreId};
@@ -10,14 +10,11 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::ceiling::Ceiling;
 use super::runs::Runs;
-use super::store_witness::{StoreWitness, Testimony};
+use super::store_witness::{StoreWitness, Testimony, read_loss, write_loss};
 
 const FILE: &str = "store";
 /// Has the id once more, and is never changed. With a new id, the node's own backups would be another store's.
 const ID_FILE: &str = "store-id";
-/// Each mark's code is its place here. Append only.
-const LOSSES: [Option<Loss>; 4] =
-    [None, Some(Loss::Damaged), Some(Loss::Missing), Some(Loss::Replaced)];
 
 /// The file, and what it should say. A change that the disk refuses is written with the next.
 #[derive(Debug)]
@@ -31,6 +28,8 @@ pub(crate) struct Identity {
     witness: StoreWitness,
     /// Never locked while the disk is used.
     witnessed: Mutex<Witnessed>,
+    /// Whether a thread is about to read that. A disk that hangs must not gather more of them.
+    is_witness_due: AtomicBool,
     /// The position that the file had at the start.
     found_at: u64,
     /// What [`Facts::salvaged_at`] was when the store was bound.
@@ -92,6 +91,7 @@ impl Identity {
             losses: 0.into(),
             witness,
             witnessed: Witnessed::Nothing.into(),
+            is_witness_due: false.into(),
             found_at: facts.log.map_or(0, |(_, reached)| reached),
             salvaged_at: 0.into(),
         })
@@ -125,15 +125,21 @@ impl Identity {
         self.tell_witness(true);
     }
 
-    /// Has it follow a member's group. Returns whether that is news which must not wait for the store's next write.
-    pub fn witness_group(&self, reach: GroupReach) -> bool {
-        let before = std::mem::replace(&mut *self.witnessed(), Witnessed::Group(reach));
-        !matches!(before, Witnessed::Group(old) if old.id == reach.id && old.is_accusation() == reach.is_accusation())
+    /// Has it follow a member's group. A reply does not wait for a member's store, so nor does its witness.
+    pub fn witness_group(self: &Arc<Self>, new: GroupReach) {
+        let before = std::mem::replace(&mut *self.witnessed(), Witnessed::Group(new));
+        let is_like = |old: GroupReach| old.reach.is_like(new.reach) && old.loss == new.loss;
+        let syncs = !matches!(before, Witnessed::Group(old) if is_like(old));
+        if !self.is_witness_due.swap(true, Relaxed) || syncs {
+            let identity = self.clone();
+            tokio::task::spawn_blocking(move || identity.tell_witness(syncs));
+        }
     }
 
     /// Brings the witness up to date.
     pub fn tell_witness(&self, syncs: bool) {
         let state = self.state();
+        self.is_witness_due.store(false, Relaxed);
         let witnessed = *self.witnessed();
         match (witnessed, state.facts.log) {
             (Witnessed::Store, Some((_, position))) if !state.is_unsynced => {
@@ -255,8 +261,8 @@ impl Identity {
             let mark = state.facts.incomplete.take();
             state.sync(&identity.dir).inspect_err(|_| state.facts.incomplete = mark)?;
             let mut witnessed = identity.witnessed();
-            if matches!(*witnessed, Witnessed::Group(reach) if reach.is_accusation()) {
-                *witnessed = Witnessed::Group(GroupReach::NOTHING);
+            if let Witnessed::Group(seen) = &mut *witnessed {
+                seen.loss = None;
             }
             drop((state, witnessed));
             identity.tell_witness(true);
@@ -323,10 +329,9 @@ impl Facts {
     /// It always has the same length.
     fn encode(self) -> Vec<u8> {
         let (fingerprint, reached) = self.log.unwrap_or((0, self.salvaged_at));
-        let loss = LOSSES.iter().position(|loss| *loss == self.incomplete.map(|mark| mark.loss));
         let mut bytes = self.id.0.to_vec();
         bytes.flag(self.log.is_some()).u64(fingerprint).u64(reached);
-        bytes.u8(loss.expect("each has a code") as u8);
+        write_loss(&mut bytes, self.incomplete.map(|mark| mark.loss));
         bytes.u64(self.incomplete.map_or(0, |mark| mark.position));
         bytes
     }
@@ -335,8 +340,7 @@ impl Facts {
         let mut reader = Reader::new(bytes);
         let id = StoreId(reader.array()?);
         let (has_log, log) = (reader.flag()?, (reader.u64()?, reader.u64()?));
-        let loss = LOSSES.get(usize::from(reader.u8()?)).ok_or(WireError::Invalid("loss"))?;
-        let position = reader.u64()?;
+        let (loss, position) = (read_loss(&mut reader)?, reader.u64()?);
         let incomplete = loss.map(|loss| Incomplete { loss, position });
         let salvaged_at = if has_log { 0 } else { log.1 };
         reader.finish().map(|()| Self { id, log: has_log.then_some(log), salvaged_at, incomplete })

@@ -1,7 +1,7 @@
 //! How far a key's store or group has got, kept beside the key so that it outlasts the data directory.
 //!
 //! It accuses a directory that lacks as much, and never vouches for one: it may be an old copy itself. It is written
-//! after the store and seldom synced, so a kill or a power cut can leave it behind, and never ahead.
+//! after the store or the commit, and seldom synced, so a kill or a power cut can leave it behind, and never ahead.
 
 use std::fs::{self, File};
 use std::io;
@@ -10,12 +10,15 @@ use std::path::PathBuf;
 use std::sync::{Mutex, MutexGuard};
 
 use ferro_chain::hashing::sha256;
-use ferro_node::{GroupReach, StoreId};
+use ferro_node::{GroupReach, LogReach, Loss, StoreId};
 use ferro_wire::{Reader, WireError, Writer};
 
 use super::Reach;
 
 const CHECKSUM_BYTES: usize = 8;
+/// Each mark's code is its place here. Append only.
+const LOSSES: [Option<Loss>; 4] =
+    [None, Some(Loss::Damaged), Some(Loss::Missing), Some(Loss::Replaced)];
 
 /// The file, which counts whatever has become of its bytes.
 #[derive(Debug, Default)]
@@ -106,27 +109,35 @@ impl Testimony {
         }
     }
 
-    /// It always has the same length.
+    /// It is written over the last one, whose end may stay behind it.
     fn encode(self) -> Vec<u8> {
-        let (is_member, id, run, position) = match self {
-            Self::Vague(_) => unreachable!("it is never written"),
-            Self::Lone(id, reach) => (false, id.0, reach.run, reach.position),
-            Self::Member(GroupReach { id, run, index }) => (true, id, run, index),
-        };
         let mut bytes = Vec::new();
-        bytes.flag(is_member).bytes(&id).u64(run).u64(position);
+        match self {
+            Self::Vague(_) => unreachable!("it is never written"),
+            Self::Lone(id, at) => bytes.flag(false).bytes(&id.0).u64(at.run).u64(at.position),
+            Self::Member(seen) => write_loss(seen.reach.write(bytes.flag(true)), seen.loss),
+        };
         bytes.extend_from_slice(&sha256(&[&bytes])[..CHECKSUM_BYTES]);
         bytes
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, WireError> {
         let mut reader = Reader::new(bytes);
-        let (is_member, id) = (reader.flag()?, reader.array()?);
-        let (run, position) = (reader.u64()?, reader.u64()?);
-        let said = match is_member {
-            true => Self::Member(GroupReach { id, run, index: position }),
-            false => Self::Lone(StoreId(id), Reach { run, position }),
+        let said = if reader.flag()? {
+            let reach = LogReach::read(&mut reader)?;
+            Self::Member(GroupReach { reach, loss: read_loss(&mut reader)? })
+        } else {
+            let id = StoreId(reader.array()?);
+            Self::Lone(id, Reach { run: reader.u64()?, position: reader.u64()? })
         };
         bytes.starts_with(&said.encode()).then_some(said).ok_or(WireError::Invalid("checksum"))
     }
+}
+
+pub(super) fn write_loss(bytes: &mut Vec<u8>, loss: Option<Loss>) -> &mut Vec<u8> {
+    bytes.u8(LOSSES.iter().position(|it| *it == loss).expect("each has a code") as u8)
+}
+
+pub(super) fn read_loss(reader: &mut Reader<'_>) -> Result<Option<Loss>, WireError> {
+    LOSSES.get(usize::from(reader.u8()?)).copied().ok_or(WireError::Invalid("loss"))
 }

@@ -12,7 +12,8 @@ use raft::{GetEntriesContext, Storage};
 
 use super::Member;
 use crate::eras::{Position, era_of};
-use crate::message::{read_entries, read_position, write_entry, write_position};
+use crate::eras::{read_position, write_position};
+use crate::message::{read_entries, write_entry};
 use crate::{GroupId, Level};
 
 /// An excerpt takes no more entries than fit in this, since it is made on the main loop.

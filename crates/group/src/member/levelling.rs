@@ -13,7 +13,7 @@ impl Member {
 
     /// Takes the level that member `from` has, or the one that all read, if that is higher.
     pub(super) fn review_level(&mut self, from: NodeId) {
-        let Some(theirs) = self.sessions.get(from).map(|other| other.levels.of_group) else {
+        let Some(theirs) = self.sessions.get(from).map(|other| other.preface.of_group) else {
             return;
         };
         self.raise_level(

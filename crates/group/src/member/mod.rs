@@ -10,6 +10,7 @@ mod receiving;
 mod reporting;
 mod returning;
 mod storing;
+mod witnessing;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -205,7 +206,8 @@ impl Member {
     /// Takes the next thing that the driver must do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.flush();
-        if let Some((to, opening)) = self.sessions.poll_opening(self.level(), self.now) {
+        if let Some((to, opening)) = self.sessions.poll_opening(&self.raft.store().header, self.now)
+        {
             return Some(Output::Send(to, opening.encode()));
         }
         let standing = (self.report(), self.recovery.has_recovered());

@@ -16,7 +16,7 @@ impl Member {
         let is_greeted = self.sessions.get(from).is_some_and(|other| other.hello.is_some());
         match Message::decode(bytes)? {
             Message::Hello(hello) => self.handle_hello(from, *hello),
-            Message::Levels(levels) => self.sessions.handle_levels(from, levels),
+            Message::Preface(preface) => self.sessions.handle_preface(from, *preface),
             Message::Opening(_) => {}
             _ if !is_greeted => {}
             Message::Raft { epoch, echo, message } => {
@@ -78,6 +78,7 @@ impl Member {
         let changes = self.sessions.handle_hello((from, hello), &mut self.random, self.now);
         self.has_progress |= changes.has_progressed;
         self.review_level(from);
+        self.review_witnesses();
         if changes.has_restarted {
             self.end_refills_with(from);
         }

@@ -25,16 +25,6 @@ impl Member {
         self.log().lineage.at(self.state.applied)
     }
 
-    /// The last of those, if it has a name.
-    pub fn latest_run(&self) -> Option<(u64, u64)> {
-        self.log().lineage.latest(self.state.applied)
-    }
-
-    /// Whether the state has what `run` had committed by `index`. `None` just after a refill.
-    pub fn includes(&self, run: u64, index: u64) -> Option<bool> {
-        self.log().lineage.includes((run, index), self.state.applied)
-    }
-
     /// The same on all members, once each knows it.
     pub fn group_id(&self) -> Option<GroupId> {
         self.log().header.group
@@ -141,7 +131,9 @@ impl Member {
         } else if self.now < self.leadership.led_at + LEADERLESS_ALLOWED {
             let roster = &self.log().header.roster;
             let seats = self.members().into_iter().enumerate();
-            let owing = seats.filter_map(|(seat, it)| roster.has_unlogged(seat).then_some(it));
+            let accuses = |seat| self.witness_at(seat).is_some_and(|seen| self.is_accused_by(seen));
+            let owes = |seat| roster.has_unlogged(seat) || accuses(seat);
+            let owing = seats.filter_map(|(seat, it)| owes(seat).then_some(it));
             let owing = self.leader().and(owing.min_by_key(|it| it.is_linked)).map(|member| {
                 if member.is_linked {
                     GroupTrouble::HandingIn(member.id)

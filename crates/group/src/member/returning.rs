@@ -9,7 +9,7 @@ use ferro_wire::NodeId;
 use rand::Rng;
 
 use super::{Member, raft_of};
-use crate::eras::{Position, era_of, first_term_in, new_era};
+use crate::eras::{Position, era_of, first_term_in, last_term_in, new_era};
 use crate::roster::Roster;
 use crate::sessions::Other;
 use crate::{Divergence, Event, LeftOut, ResumeError};
@@ -85,10 +85,11 @@ impl Member {
         self.set_roster(others.fold(log.header.roster, enter));
     }
 
-    /// Whether every member is known to have [no such thing](Self::set_unlogged). Until then a state may lack
-    /// records, or their endings.
+    /// Whether every member is known to have [no such thing](Self::set_unlogged), and no witness to have seen more.
+    /// Until then a state may lack records, or their endings.
     pub fn is_log_complete(&self) -> bool {
-        !(0..=self.sessions.others.len()).any(|seat| self.log().header.roster.has_unlogged(seat))
+        let owes = |seat| self.log().header.roster.has_unlogged(seat) || self.owes_witness(seat);
+        !(0..=self.sessions.others.len()).any(owes)
     }
 
     pub(super) fn set_roster(&mut self, roster: Roster) {
@@ -127,6 +128,7 @@ impl Member {
                     starts_over,
                     "handing in entries that the group was resumed without"
                 );
+                self.note_kept();
                 let later = self.unapplied().filter(|(index, _)| *index > shared);
                 let unapplied: Vec<Bytes> = later.map(|(_, entry)| entry).collect();
                 let undo_after = starts_over.then_some(shared);
@@ -141,6 +143,16 @@ impl Member {
         };
         self.returning = Some(Return { end, stage });
         event.map(Event::Diverged)
+    }
+
+    /// Tells the others how far its hand-in reaches. What a state has applied was committed, in whatever term.
+    fn note_kept(&mut self) {
+        let applied =
+            Position { term: last_term_in(self.applied_era()), index: self.state.applied };
+        let kept = if applied.index > self.last().index { applied } else { self.last() };
+        // A divergence that is told again finds the state set back.
+        self.sessions.kept = self.sessions.kept.max(kept);
+        self.sessions.announce_to_all();
     }
 
     pub(super) fn retell_divergence(&mut self) {

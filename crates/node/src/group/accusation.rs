@@ -3,21 +3,16 @@
 //! A member with an old or empty disk catches up from the others. If all their disks are as old, only a witness outside
 //! the data directories can tell. So a member that has caught up compares the log with its witness.
 
-use ferro_group::{GroupId, Member};
-use ferro_saved::Loss;
+use ferro_group::{Member, Reach, Verdict};
+use ferro_saved::{Loss, Saved};
 
-/// No leader has this name, since those fit a number of JSON.
-const NO_RUN: u64 = u64::MAX;
-
-/// A committed entry of one group's log, and all before it.
+/// What a member's witness says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GroupReach {
-    /// The group's.
-    pub id: GroupId,
-    /// The name of its leader's run.
-    pub run: u64,
-    /// The entry's.
-    pub index: u64,
+    /// A log that lacks this must hold its closes.
+    pub reach: Reach,
+    /// An earlier loss, which the operator has yet to give up.
+    pub loss: Option<Loss>,
 }
 
 /// Where a member stands with its witness.
@@ -26,25 +21,16 @@ pub(super) enum Accusation {
     /// The log includes what the witness has seen, or the operator has given that up.
     #[default]
     None,
-    /// The member has yet to catch up.
+    /// The member cannot tell yet.
     Pending(GroupReach),
     /// The log lacks something.
-    Made(GroupReach),
-}
-
-impl GroupReach {
-    /// Whether it says only that an earlier run has found a loss.
-    pub fn is_accusation(&self) -> bool {
-        self.run == NO_RUN
-    }
-
-    /// What the witness says once the operator has given the loss up, until it follows the log again.
-    pub const NOTHING: Self = Self { id: [0; 16], run: 0, index: 0 };
+    Made(Reach, Loss),
 }
 
 impl Accusation {
-    pub fn of(seen: GroupReach) -> Self {
-        if seen == GroupReach::NOTHING { Self::None } else { Self::Pending(seen) }
+    pub fn open(&mut self, seen: GroupReach, member: &mut Member) {
+        member.set_witnessed(Some(seen.reach));
+        *self = Self::Pending(seen);
     }
 
     pub fn is_pending(&self) -> bool {
@@ -52,41 +38,49 @@ impl Accusation {
     }
 
     pub fn is_made(&self) -> bool {
-        matches!(self, Self::Made(_))
+        matches!(self, Self::Made(..))
     }
 
-    /// Returns the loss, if this is when it is found.
-    pub fn review(&mut self, member: &Member) -> Option<Loss> {
-        let Self::Pending(seen) = *self else { return None };
-        let id = member.group_id();
-        let is_included = match id.filter(|_| member.is_caught_up()) {
-            _ if seen.is_accusation() => false,
-            // A resumed group already doubts itself until the member that it has left out answers.
-            id => {
-                id? == seen.id
-                    && (member.left_out().is_some() || member.includes(seen.run, seen.index)?)
-            }
+    /// Judges the witness if it can. If the operator `gives_up`, no other member is waited for.
+    pub fn review(&mut self, gives_up: bool, member: &mut Member, saved: &mut Saved) {
+        if matches!(self, Self::None)
+            && let Some(reach) = member.take_silent_witness()
+        {
+            self.open(GroupReach { reach, loss: None }, member);
+        }
+        let Self::Pending(seen) = *self else { return };
+        let Some(verdict) = member.judge(seen.reach, gives_up) else { return };
+        let loss = match verdict {
+            Verdict::WrittenOff => None,
+            Verdict::Included => seen.loss,
+            Verdict::Older => Some(Loss::Replaced),
+            Verdict::Foreign => Some(Loss::Missing),
         };
-        *self = if is_included { Self::None } else { Self::Made(seen) };
-        (!is_included).then_some(if id == Some(seen.id) { Loss::Replaced } else { Loss::Missing })
+        *self = loss.map_or(Self::None, |loss| Self::Made(seen.reach, loss));
+        if let Some(loss) = loss {
+            saved.accuse(loss, verdict != Verdict::Included);
+            member.set_unlogged(true);
+        }
+        member.set_witnessed(None);
     }
 
-    /// The member hands in what its group was resumed without, and its state has `applied` this much of that.
-    pub fn handle_divergence(&mut self, applied: u64) {
-        if matches!(self, Self::Pending(seen) if seen.index <= applied) {
+    /// Takes the operator's word that nothing more will come of the loss.
+    pub fn write_off(&mut self, member: &mut Member) {
+        if let Self::Made(seen, _) = *self {
+            member.write_off(member.reach().map_or(seen, |reach| reach.after(seen)));
             *self = Self::None;
         }
     }
 
-    /// What the witness is to say, if that is known. No restore can take an accusation back.
-    pub fn testimony(&self, member: &Member) -> Option<GroupReach> {
-        match *self {
-            Self::Pending(_) => None,
-            Self::Made(seen) => Some(GroupReach { run: NO_RUN, ..seen }),
-            Self::None => {
-                let (id, (run, index)) = member.group_id().zip(member.latest_run())?;
-                member.is_caught_up().then_some(GroupReach { id, run, index })
-            }
-        }
+    /// What the witness is to say, if that is known. No restore can take an accusation back. Once the log holds the
+    /// closes, the witness follows it again, so that a start holds more only after another loss.
+    pub fn testimony(&self, member: &Member, saved: &Saved) -> Option<GroupReach> {
+        let (reach, loss) = match *self {
+            Self::None => (member.reach()?, None),
+            Self::Pending(_) => return None,
+            Self::Made(seen, loss) if saved.has_unlogged() => (seen.lost(), Some(loss)),
+            Self::Made(seen, loss) => (member.reach()?.after(seen), Some(loss)),
+        };
+        Some(GroupReach { reach, loss })
     }
 }

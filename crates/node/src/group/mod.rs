@@ -199,32 +199,29 @@ impl Group {
         self.has_backlog = !may_feed;
         let event = may_feed.then(|| self.member.poll_event())?;
         saved.set_applied_era(self.member.applied_era());
-        if matches!(event, Some(Event::Diverged(_))) {
-            self.accusation.handle_divergence(saved.applied().index);
-        }
-        if let Some(loss) = self.accusation.review(&self.member) {
-            saved.accuse(loss);
-            self.member.set_unlogged(true);
-        }
+        self.accusation.review(false, &mut self.member, saved);
         event
     }
 
     /// Takes what the key's witness has seen of its group.
     pub(crate) fn set_witnessed(&mut self, seen: GroupReach) {
-        self.accusation = Accusation::of(seen);
+        self.accusation.open(seen, &mut self.member);
     }
 
     /// What that witness is to say now.
-    pub(crate) fn testimony(&self) -> Option<GroupReach> {
-        self.accusation.testimony(&self.member)
+    pub(crate) fn testimony(&self, saved: &Saved) -> Option<GroupReach> {
+        self.accusation.testimony(&self.member, saved)
+    }
+
+    /// The operator is about to give up what the log lacks, and the closes must be held first.
+    pub(crate) fn give_up_waiting(&mut self, saved: &mut Saved) {
+        self.accusation.review(true, &mut self.member, saved);
     }
 
     /// Takes the operator's word that nothing more will come of what the log lacks.
     pub(crate) fn write_off_losses(&mut self) {
         self.member.write_off_left_out();
-        if self.accusation.is_made() {
-            self.accusation = Accusation::None;
-        }
+        self.accusation.write_off(&mut self.member);
     }
 
     /// A member whose store was incomplete has started from nothing, so it is whole once it has caught up.

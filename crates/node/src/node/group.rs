@@ -47,7 +47,7 @@ impl Node {
 
     /// What that witness is to say now, if this is a member and knows.
     pub fn testimony(&self) -> Option<GroupReach> {
-        self.group.as_ref()?.testimony()
+        self.group.as_ref()?.testimony(&self.saved)
     }
 
     /// Whether a link carries the group's log.

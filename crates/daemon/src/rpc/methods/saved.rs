@@ -87,9 +87,12 @@ async fn markcomplete(backend: Backend, releases: bool) -> Outcome {
     }
     on_worker(backend.store.completion()).await.map_err(not_written)?;
     match backend.node.call(Call::MarkComplete).await? {
-        Reply::Done => Answer::of(()),
-        other => Err(unexpected(&other)),
+        Reply::Done => {}
+        other => return Err(unexpected(&other)),
     }
+    // A member's witness has followed its log meanwhile, with the loss.
+    on_worker(move || backend.store.tell_witness(true)).await;
+    Answer::of(())
 }
 
 fn getpackagestatus(args: &Args) -> Result<Plan, RpcError> {

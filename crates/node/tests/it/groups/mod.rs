@@ -14,6 +14,7 @@ mod returns;
 mod slow_links;
 mod survivors;
 mod telling;
+mod witnesses;
 
 use std::time::Duration;
 

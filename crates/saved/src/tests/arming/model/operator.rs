@@ -74,7 +74,7 @@ impl World {
             Some(log) => {
                 log.entries = copy.entries;
                 rig.start_again();
-                rig.saved.accuse(loss);
+                rig.saved.accuse(loss, true);
                 rig.vouch(false);
                 self.is_fenced = false;
             }
