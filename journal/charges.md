@@ -48,6 +48,7 @@ The first two were weighed by their arithmetic, and not built.
 |---|---|---|
 | Open and settled records, and their entries in the catalog | Account | Four times `quota_bytes`, and what confirmed fees pay for |
 | Armed rows, fired records, slots' marks | Account | Four times `armed_quota_bytes`, and the same |
+| Ancestors that armed rows borrow | Account | One `armed_quota_bytes` |
 | Ended records | Account | Four times `quota_bytes`. All owners share the node's quota equally. |
 | Watches and their findings | Account | `max_watched` |
 | Tombstones | Account and kind | Twice `max_watched`, and one for each KiB of `armed_quota_bytes` |

@@ -82,7 +82,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 Checks that are looser than they should be:
 
 - `leave_open` in the node's model lets an acknowledged ladder of several rungs vanish when a repeat is in doubt. `no-leader-no-climb` allows any rung beside any rival. [The review](runs/changed-checks-wishes-and-groups.md) says how to mend both.
-- The models of merges have no firings, slots or armings without `funding`, and the test of a merge that is cut short [was not replaced](runs/changed-checks-stores.md).
+- The test of a merge that is cut short [was not replaced](runs/changed-checks-stores.md).
 - With tags of four bits, six of `saved`'s tests fail. Two count reads, and four are not traced.
 - The checker of histories takes `at-risk` for a state, and ignores the limits of version 3 after a reorganization.
 

@@ -24,6 +24,29 @@ For each other store it notes two stamps: it has *had* that store's calls up to 
 
 A third store's calls keep their stamps, which may be low. So a store counts as having seen another only up to where it has also seen all that one's sources. A new group with the keys of the backup's group is known to be the later.
 
+## What no stamp can bring about
+
+Stamps say which call ends which. But armed records end no other, and a firing is no call. So [a disputed close fired](bugs/disputed-close-without-a-slot-still-fires.md), and [a fired justice was dropped](bugs/merge-drops-a-justice-that-has-fired.md). The merge now [amends](../crates/saved/src/merge/amendments.rs) those records. It gives the node its own in amended form first, so one that is cut short has already held them.
+
+| For a close that may be revoked | Verdict |
+|---|---|
+| Hold all of the node's, as `--doubt` does | No. The backup of other wallets would stop every channel. |
+| End it if the backup's slot is higher | No. An ended state leaves no txid, so the backup cannot say which state the node's is. |
+| Hold only what has a slot or `funding` | No. Two timed spends of a coin are refused because they may be states, whatever they name. |
+| Hold it if the other store has an unseen call that ends it or spends its funding | Chosen. Without a known funding, any coin counts. A shared fee coin holds no close that names its own. |
+
+| For a firing | Verdict |
+|---|---|
+| Put the tombstone above it | No. A disarming may have to go below a later arming, which can be below the firing. |
+| Let no imported tombstone end a firing | No. A store's own backup knows the order, and must end what an old disk has fired. |
+| Date the firing at its arming | Chosen. Then no stamp falls between the two. |
+
+[A model of one channel](../crates/saved/src/tests/arming/merges/channels.rs) draws states with and without slots and `funding`, and justices that fire. It found three faults in the first cure:
+
+- A justice that is armed after its cheat awaits nothing, and so passed for a close.
+- The backup's own tombstone was put below a later arming, and then ended the backup's own firing.
+- A rival close was put below the node's, and so below the tombstone of its own earlier copies. It is no longer moved.
+
 ## The check, and wrong guesses
 
 [One test](../crates/saved/src/tests/arming/merges.rs) plays each history under four sets of clocks, up to an hour wrong either way, and compares the disputes and all that is wanted. A causal model says what must be armed, and a second merge must change nothing. Another test merges three stores at random, and allows no wish to be lost without a dispute. Both pass 2,500 seeds.
@@ -37,6 +60,6 @@ A third store's calls keep their stamps, which may be low. So a store counts as 
 ## What is left
 
 - An import does not remember its source. If a stand-in had calls of its own before its restore, or is merged again without a new restore, its copies can pass for its own. That can keep a disarmed justice or list a needless dispute, and then a clock may decide which. It loses nothing.
-- A firing is no call. If one store fires a record while the other disarms it, their stamps say which came first.
+- A justice that the node fires while the merge runs counts as later than the backup's disarming.
 - A store's own backup, and `importpackage` by itself, go by stamps.
-- Labels are not compared. Nor are two rival closes without slots, or the tombstone that a repeat leaves when it gives a close a slot or a funding, which goes by its stamp.
+- Labels are not compared. The tombstone of a close's copies goes by its stamp, so a clock can decide whether a disputed close ends or is held.

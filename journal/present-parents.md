@@ -24,16 +24,32 @@ A call needs less, since the pool judges it afterwards. It may bring any saved p
 |---|---|
 | Refuse the arming | A justice would go unarmed for a parent that nearly always confirms. |
 | Save the parent as a payment | It is a second write before the reply, and payments are the first that a quota refuses. Rejected on paper. |
-| Keep it in the row | Chosen. It lies among the row's earlier witnesses, so the format is unchanged, and the owner is charged for it. |
+| Keep it in the row | Chosen at first, since the format stayed. It now has a row of its own, in the same write. |
 
 The row keeps no transaction that spends its `funding`, which is the partner's to send. Nor does it keep a parent that its own wallet has saved, or an abandonment would not end that.
 
 Our first version lost the kept parent at a repeat: the pool no longer had it, so the repeat awaited it, and the row slept.
 
-The first version also [charged a full quota for the copies](bugs/kept-ancestors-refuse-a-slots-next-state.md), which refused honest states. They are now left out where room is short, and [such a record can still sleep](bugs/arming-without-room-for-its-ancestors-sleeps.md).
+The first version also [charged a full quota for the copies](bugs/kept-ancestors-refuse-a-slots-next-state.md), which refused honest states. They were then left out where room was short, and [such a record slept](bugs/arming-without-room-for-its-ancestors-sleeps.md).
+
+## One copy for all of an owner's rows
+
+The options were weighed by their arithmetic, for 100 channels whose fee coins come from one payout of 31 kB, at an armed quota of 1 MB.
+
+| Option | Outcome |
+|---|---|
+| Keep the copies in the rows, in a room of their own | They take 3.1 MB, and a room of one quota keeps 32. |
+| A row for each parent, with its whole family | If each fee coin is a child of the payout, that is 3.1 MB again. |
+| Copy an ancestor when the pool evicts it | A restart empties the pool. |
+| Share rows in the store, and write the copies out in each exported record | No new kind of line, but an account could make a backup 250 times its quota. |
+| A row for each transaction, which others borrow by its txid | Chosen: 31 kB. It travels in logs, refills and backups as any row does. |
+
+The row goes when its count of borrowers falls to 0, or at six confirmations. An imported one waits ten minutes for its borrowers. Since the rows are shared, a record must not take from them what it awaits, or its channel's close.
+
+No room is without end, so a record that is due but for a parent which it did not await is listed as `missing-ancestor`. That pages nobody, since any account could bring it about.
 
 ## Cost
 
-By reasoning, one dry run for each absent parent when a row is checked, and up to a cluster's bytes in a row with an unconfirmed fee coin.
+By reasoning, one dry run for each absent parent when a row is checked, and one read of each kept ancestor for each block.
 A parent that has fired, is under the floor and has signatures that no job has verified yet is missing until the next block.
 A fee coin's parent that was not in this node's pool at the arming must still be pooled or saved when the record fires.

@@ -8,13 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-848 of 951 are fixed, and 10 are physical limits.
+852 of 951 are fixed, and 10 are physical limits.
 
 ## Open
 
-- A close that was armed without a slot can still fire after a merge has listed it as disputed by a later state. Arm every close in a slot, and abandon such a close at once. ([Details](disputed-close-without-a-slot-still-fires.md))
-- If a justice fires at a stand-in and its channel is disarmed at the other store, clocks decide whether the merge keeps it. Have wallets arm again after a merge. ([Details](merge-drops-a-justice-that-has-fired.md))
-- At a full armed quota, or a half-full one if they are over 2 KiB, a record keeps no copy of its fee coin's pooled ancestors, and does not fire once those are evicted. Submit an unconfirmed fee coin's transaction to the same node. ([Details](arming-without-room-for-its-ancestors-sleeps.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -58,7 +55,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, unless a gateway sees that the others have stopped. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - If a builder's line begins to lose packets at random while traffic is light, the builder can get only about 400 payments a second for as long as the losses last. ([Details](lossy-line-starves-a-builder-when-traffic-rises.md))
-- If two stores have armed one record and only the backup names its `funding`, a merge can leave it without, so that `abandonarmed` misses it. Arm it again with its `funding`. ([Details](merge-forgets-a-records-funding.md))
 - A merge can reopen a payment that both stores have bumped, if the backup's store got the bump twice. It is sent if the bump is abandoned, so abandon both. ([Details](merge-revives-a-payment-that-both-stores-bumped.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
@@ -133,7 +129,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [cut-off-builder-outruns-the-others](cut-off-builder-outruns-the-others.md) | 1 | lost data | fixed |
 | [damaged-chain-acknowledges](damaged-chain-acknowledges.md) | 1 | lost data | fixed |
 | [damaged-saved-store-acknowledges](damaged-saved-store-acknowledges.md) | 1 | lost data | fixed |
-| [disputed-close-without-a-slot-still-fires](disputed-close-without-a-slot-still-fires.md) | 1 | lost data | **open** |
+| [disputed-close-without-a-slot-still-fires](disputed-close-without-a-slot-still-fires.md) | 1 | lost data | fixed |
 | [electrum-hides-a-waiting-broadcast](electrum-hides-a-waiting-broadcast.md) | 1 | lost data, wrong answer | fixed |
 | [emptied-saved-goes-on-acknowledging](emptied-saved-goes-on-acknowledging.md) | 1 | lost data | fixed |
 | [failed-backup-passes-for-whole](failed-backup-passes-for-whole.md) | 1 | lost data | fixed |
@@ -157,7 +153,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [locked-ladder-climbs-to-its-top](locked-ladder-climbs-to-its-top.md) | 1 | lost data | fixed |
 | [lost-block-costs-the-only-chain](lost-block-costs-the-only-chain.md) | 1 | lost data, security | fixed |
 | [lost-block-revives-a-close-from-before-its-funding](lost-block-revives-a-close-from-before-its-funding.md) | 1 | lost data | fixed |
-| [merge-drops-a-justice-that-has-fired](merge-drops-a-justice-that-has-fired.md) | 1 | lost data | **open** |
+| [merge-drops-a-justice-that-has-fired](merge-drops-a-justice-that-has-fired.md) | 1 | lost data | fixed |
 | [merge-drops-a-justice-that-it-says-stays](merge-drops-a-justice-that-it-says-stays.md) | 1 | lost data | fixed |
 | [merge-leaves-a-revoked-state-without-its-slot](merge-leaves-a-revoked-state-without-its-slot.md) | 1 | lost data | fixed |
 | [merge-sends-an-abandoned-timed-payment](merge-sends-an-abandoned-timed-payment.md) | 1 | lost data | fixed |
@@ -323,7 +319,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [accounts-bid-for-one-commitment](accounts-bid-for-one-commitment.md) | 1 | broken promise | fixed |
 | [armed-deadline-recedes](armed-deadline-recedes.md) | 1 | broken promise | fixed |
 | [armed-ladders-bid-against-each-other](armed-ladders-bid-against-each-other.md) | 1 | broken promise | fixed |
-| [arming-without-room-for-its-ancestors-sleeps](arming-without-room-for-its-ancestors-sleeps.md) | 1 | broken promise | **open** |
+| [arming-without-room-for-its-ancestors-sleeps](arming-without-room-for-its-ancestors-sleeps.md) | 1 | broken promise | fixed |
 | [backfilling-node-blinds-a-lightning-node](backfilling-node-blinds-a-lightning-node.md) | 1 | broken promise | fixed |
 | [batch-of-ladders-pays-twice-for-one-rival](batch-of-ladders-pays-twice-for-one-rival.md) | 1 | broken promise | fixed |
 | [batchs-bump-misses-its-own-arming](batchs-bump-misses-its-own-arming.md) | 1 | broken promise | fixed |
@@ -708,7 +704,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lossy-line-starves-a-builder-when-traffic-rises](lossy-line-starves-a-builder-when-traffic-rises.md) | 2 | broken promise | **open** |
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
-| [merge-forgets-a-records-funding](merge-forgets-a-records-funding.md) | 2 | broken promise | **open** |
+| [merge-forgets-a-records-funding](merge-forgets-a-records-funding.md) | 2 | broken promise | fixed |
 | [merge-revives-a-payment-that-both-stores-bumped](merge-revives-a-payment-that-both-stores-bumped.md) | 2 | broken promise | **open** |
 | [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |

@@ -21,4 +21,4 @@ An arming keeps none of its pooled ancestors, and only a saved parent counts (sa
 
 ## Cost
 
-See that page. A record whose funding is spent, and that still lacks another parent, is not yet listed as at risk.
+See that page.

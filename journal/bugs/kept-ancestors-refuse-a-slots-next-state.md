@@ -25,4 +25,4 @@ A record that fits only without its ancestors is armed without them. Ancestors o
 
 ## Cost
 
-Such a record [can sleep after an eviction](arming-without-room-for-its-ancestors-sleeps.md), as every one could before. Copies that have confirmed are still charged until their row ends.
+Such a record [could sleep after an eviction](arming-without-room-for-its-ancestors-sleeps.md). The cure for that has replaced this one.

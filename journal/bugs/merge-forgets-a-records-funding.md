@@ -1,15 +1,11 @@
 # merge-forgets-a-records-funding
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's random histories of two stores
 - **Cases:** `merged_record_keeps_the_channel_that_only_the_backup_names`
-- **Tests:** none
-
-## Known issue
-
-If two stores have armed one record and only the backup names its `funding`, a merge can leave it without, so that `abandonarmed` misses it. Arm it again with its `funding`.
+- **Tests:** `a_record_keeps_the_funding_that_either_store_has_named`
 
 ## How it showed
 
@@ -18,3 +14,11 @@ A repeat keeps what it does not say anew, and no clock decides a merge. A timed 
 ## Cause
 
 `put` in `watch/draft.rs` takes nothing from a copy whose stamp is below the held row's.
+
+## Fix
+
+Of two armings of the same transactions that neither store had both seen, the backup's counts as the later. It is then a repeat, and keeps what it does not say anew.
+
+## Cost
+
+A close that gets its `funding` or slot in that way is held, as it was under one order of the clocks.

@@ -17,8 +17,8 @@ A lower sequence must not come back in a restore, and a close with a rival is a 
 
 ## Fix
 
-A close in a slot and a rival without one are paired. If neither store had seen both, the merge lists both as disputes and fails. The backup's goes below the node's, so `precedes_slot` keeps it out if it is the one without a slot.
+A close in a slot and a rival without one are paired. If neither store had seen both, the merge lists both as disputes and fails. The backup's is left out if it is the one without a slot.
 
 ## Cost
 
-As in any dispute, the node's call stands. If that is the close without a slot, it stays armed and [can fire until it is abandoned](disputed-close-without-a-slot-still-fires.md). Two rival closes that both lack a slot are still not compared.
+As in any dispute, the node's call stands. Its close [could still fire](disputed-close-without-a-slot-still-fires.md), and is now held.

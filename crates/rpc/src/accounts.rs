@@ -49,6 +49,7 @@ pub struct Totals {
     pub armed_bytes: u64,
     pub unpaid_bytes: u64,
     pub unpaid_armed_bytes: u64,
+    pub ancestor_bytes: u64,
     pub ended_bytes: u64,
     pub tombstones: u64,
     pub fees_sat: u64,

@@ -15,7 +15,7 @@ use super::limits::{MAX_CONFIRMED_BYTES, Size};
 use super::record::Record;
 
 /// Ancestors with more confirmations than this are taken to be there for good.
-const MAX_CONFIRMATIONS: u32 = 6;
+pub(super) const MAX_CONFIRMATIONS: u32 = 6;
 /// Limits the search beyond a record's own parents, so that the end of a long chain stays cheap to save.
 const MAX_CONFIRMED_LOOKUPS: usize = 16;
 /// Each ancestor that turns out to be too large has cost a read of the disk.

@@ -20,7 +20,7 @@ use super::limits::Size;
 use super::record::Record;
 
 /// How long an imported ancestor waits for the records that follow it.
-const WAIT_FOR_RECORDS: Duration = Duration::from_secs(600);
+pub(super) const WAIT_FOR_RECORDS: Duration = Duration::from_secs(600);
 
 /// The shared ancestors. All are on the disk and in memory.
 #[derive(Debug)]

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::lines::Line;
 use super::list;
-use super::transfer::tell;
+use super::transfer::{Failures, import, tell};
 
 #[derive(Deserialize)]
 struct Page {
@@ -32,7 +32,8 @@ pub async fn plan(
         Line::read(&line?).bytes().iter().for_each(|bytes| theirs.add(bytes));
     }
     tell(client, json!({"follow": Merge::top(&known, &theirs).0})).await?;
-    let ours = history(client).await?;
+    let mut ours = History::default();
+    each_export(client, |bytes| ours.add(bytes)).await?;
     let has_taken_over = !store.members.is_empty() && store.members == backup.members;
     Ok(Merge::new((ours, &known), (theirs, &backup.knowledge()), has_taken_over).plan())
 }
@@ -46,7 +47,7 @@ pub fn report(plan: &MergePlan, mut summary: String, settled: bool) -> anyhow::R
         summary += &lines(&plan.kept);
     }
     if !plan.disputes.is_empty() {
-        summary += "\nThe two stores disagree on these, and neither had seen the other's call, so the node's stands:";
+        summary += "\nThe two stores disagree on these, and neither had seen the other's call, so the node's stands, and closes are held:";
         summary += &lines(&plan.disputes);
         ensure!(
             settled,
@@ -56,13 +57,26 @@ pub fn report(plan: &MergePlan, mut summary: String, settled: bool) -> anyhow::R
     Ok(summary)
 }
 
-async fn history(client: &Client) -> anyhow::Result<History> {
-    let (mut options, mut history) = (json!({"snapshot": true, "store": true}), History::default());
+/// Gives the node those of its own records that the plan changes. It comes before any import that calls for that.
+pub async fn amend(client: &Client, plan: &MergePlan) -> anyhow::Result<()> {
+    let (mut records, mut failures) = (Vec::new(), Failures::default());
+    if plan.amends_node() {
+        let hex = |bytes: Vec<u8>| faster_hex::hex_string(&bytes);
+        each_export(client, |bytes| records.extend(plan.amend(bytes).map(hex))).await?;
+    }
+    let records = Vec::from_iter(records.iter().map(String::as_str));
+    import(client, &records, false, &mut failures).await?;
+    ensure!(failures.count == 0, "{failures}");
+    Ok(())
+}
+
+async fn each_export(client: &Client, mut visit: impl FnMut(&[u8])) -> anyhow::Result<()> {
+    let mut options = json!({"snapshot": true, "store": true});
     loop {
         let page: Page = list(client, options).await?;
         ensure!(page.unreadable.is_empty(), "{}", page.unreadable.join(", "));
-        page.packages.iter().filter_map(Line::bytes).for_each(|bytes| history.add(&bytes));
-        let Some(after) = page.next else { return Ok(history) };
+        page.packages.iter().filter_map(Line::bytes).for_each(|bytes| visit(&bytes));
+        let Some(after) = page.next else { return Ok(()) };
         options = json!({"snapshot": true, "after": after});
     }
 }

@@ -82,6 +82,7 @@ pub async fn run(
         tell(client, json!({"follow": backup.stamp})).await?;
         (MergePlan::default(), Box::new(lines) as Lines)
     };
+    merge::amend(client, &plan).await.context("nothing was restored")?;
     if is_foreign && head.store.is_some() {
         closes::fence(client).await?;
     }

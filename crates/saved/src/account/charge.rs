@@ -101,6 +101,11 @@ impl Allowance {
         }
     }
 
+    /// For the ancestors that its armed records borrow. Nothing is refused for those.
+    pub(crate) fn ancestor_room_bytes(self) -> u64 {
+        self.armed_quota_bytes.max(LEAST_ROOM_BYTES)
+    }
+
     /// As the [node's](crate::SavedSettings::ended_quota_bytes).
     pub(crate) fn ended_quota_bytes(self) -> u64 {
         self.quota_bytes.max(LEAST_ROOM_BYTES).saturating_mul(2)

@@ -43,6 +43,8 @@ pub struct Usage {
     pub armed: u64,
     /// The disk that those take, and the open ones that have fired.
     pub armed_bytes: u64,
+    /// The disk that the pooled ancestors of its armed records take.
+    pub ancestor_bytes: u64,
     /// Its watched outpoints.
     pub watched: u64,
     /// The notes of the watches and armings that it has removed.
@@ -101,9 +103,9 @@ impl Default for Submitter {
 impl Usage {
     /// Adds what the table of armed records and watches has.
     pub(crate) fn with_rows(self, rows: Self) -> Self {
-        let Self { armed, watched, tombstones, .. } = rows;
+        let Self { armed, ancestor_bytes, watched, tombstones, .. } = rows;
         let armed_bytes = self.armed_bytes + rows.armed_bytes;
         let unpaid_armed_bytes = self.unpaid_armed_bytes + rows.unpaid_armed_bytes;
-        Self { armed, armed_bytes, unpaid_armed_bytes, watched, tombstones, ..self }
+        Self { armed, armed_bytes, ancestor_bytes, unpaid_armed_bytes, watched, tombstones, ..self }
     }
 }

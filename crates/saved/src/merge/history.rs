@@ -1,6 +1,7 @@
 //! The calls of one store, as its exports show them, and what each says of which subject.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 
 use ferro_chain::{OutPoint, Tx, Txid};
 
@@ -22,7 +23,7 @@ pub(crate) enum Subject {
     Watch(OutPoint),
     /// Which transaction is to spend a coin.
     Coin(OutPoint),
-    /// Whether a justice's row may return, by the start of its id.
+    /// Whether an armed row may return, by the start of its id.
     Copies(u64),
 }
 
@@ -56,7 +57,13 @@ pub(super) struct Call {
     pub owner: Submitter,
     pub kind: Kind,
     pub fate: Fate,
-    pub has_slot: bool,
+    /// The start of its slot's key.
+    pub slot: Option<NonZeroU64>,
+    /// Whether it names a funding, and whether it spends that.
+    pub has_funding: bool,
+    pub is_state: bool,
+    /// Whether it is an arming that has become a record.
+    pub has_fired: bool,
     /// The last txid of its first rung, by which its wallet knows it, and the start of its top rung's.
     pub name: Option<(Txid, u64)>,
     pub deadline: Option<u32>,
@@ -72,6 +79,8 @@ pub(super) struct Mention {
     call: u32,
     /// For a coin, the start of its spender's txid.
     pub spender: u64,
+    /// Whether that coin is the call's own funding.
+    pub is_funding: bool,
 }
 
 /// What a record or a row shows of its arming.
@@ -123,7 +132,7 @@ impl History {
         is_ending: bool,
     ) {
         let kind = if is_ending { Kind::Ending } else { Kind::Watch };
-        self.push(Call::new(stamp, owner, kind), [(subject, 0)]);
+        self.push(Call::new(stamp, owner, kind), [(subject, 0)], None);
     }
 
     /// The last `rungs` of `txs` are a ladder's.
@@ -141,10 +150,15 @@ impl History {
             Some(trigger),
             Some(memo),
         );
-        // The tombstone of a close's copies may stand for its revocation, so no ruling puts that below the close.
-        if self.calls.get(place).is_some_and(|call| call.kind == Kind::Guard) {
+        if place < self.calls.len() {
             let (account, call) = (owner.account().unwrap_or(0), place as u32);
-            self.mentions.push(Mention { account, subject: copies, call, spender: 0 });
+            self.mentions.push(Mention {
+                account,
+                subject: copies,
+                call,
+                spender: 0,
+                is_funding: false,
+            });
         }
     }
 
@@ -168,6 +182,7 @@ impl History {
         let call = Call {
             first: record.first_called_at(),
             fate,
+            has_fired: trigger.is_some(),
             deadline,
             bid,
             ..Call::new(stamp, owner, kind)
@@ -194,22 +209,35 @@ impl History {
         let mut spends = BTreeMap::from_iter(spends);
         let funding = trigger.and_then(|trigger| trigger.funding);
         if let Some(Trigger { awaited, .. }) = trigger {
-            call.has_slot = memo.is_some_and(|memo| memo.claim.is_some());
+            let claim = memo.and_then(|memo| memo.claim.as_ref());
+            call.slot = claim.map(|it| NonZeroU64::MIN | start_of(it.key(call.owner)));
+            call.has_funding = funding.is_some();
+            call.is_state = funding.is_some_and(|it| spends.contains_key(&it));
             if !is_justice(txs.iter().copied(), (awaited, funding), memo) {
                 call.kind = Kind::Close;
             }
             // Very many may share a fee coin, and no spend of that ends them.
-            spends.retain(|coin, _| awaited.is_empty() || awaited.contains(&coin.txid));
+            spends.retain(|coin, _| {
+                awaited.is_empty() || awaited.contains(&coin.txid) || Some(*coin) == funding
+            });
         }
         let named =
             txs.iter().map(|tx| Subject::Tx(tx.txid())).chain(funding.map(Subject::Channel));
         let coins = spends.into_iter().map(|(coin, spender)| (Subject::Coin(coin), spender));
-        self.push(call, named.map(|subject| (subject, 0)).chain(coins));
+        self.push(call, named.map(|subject| (subject, 0)).chain(coins), funding);
     }
 
-    fn push(&mut self, call: Call, subjects: impl IntoIterator<Item = (Subject, u64)>) {
+    fn push(
+        &mut self,
+        call: Call,
+        subjects: impl IntoIterator<Item = (Subject, u64)>,
+        funding: Option<OutPoint>,
+    ) {
         let (account, place) = (call.owner.account().unwrap_or(0), self.calls.len() as u32);
-        let mention = |(subject, spender)| Mention { account, subject, call: place, spender };
+        let mention = |(subject, spender)| {
+            let is_funding = Some(subject) == funding.map(Subject::Coin);
+            Mention { account, subject, call: place, spender, is_funding }
+        };
         self.mentions.extend(subjects.into_iter().map(mention));
         self.calls.push(call);
     }
@@ -252,7 +280,10 @@ impl Call {
             owner,
             kind,
             fate: Fate::Stands,
-            has_slot: false,
+            slot: None,
+            has_funding: false,
+            is_state: false,
+            has_fired: false,
             name: None,
             deadline: None,
             bid: None,
@@ -280,6 +311,25 @@ impl Call {
             && is_submitted(other)
             && self.name == other.name
             && (self.deadline.is_none() || other.deadline.is_some())
+    }
+
+    /// Whether it has fired, and is no state of its channel. A justice that is armed after its cheat has awaited nothing.
+    pub fn outlasts_disarming(&self) -> bool {
+        self.is_wanted()
+            && self.has_fired
+            && self.has_funding
+            && self.slot.is_none()
+            && !self.is_state
+    }
+
+    /// Whether both have the same transactions armed, and neither has fired.
+    pub fn arms_same_as(&self, other: &Self) -> bool {
+        self.name == other.name && [self, other].iter().all(|it| it.is_armed() && !it.has_fired)
+    }
+
+    /// What tells its export from the others of its store.
+    pub fn key(&self) -> Option<(Timestamp, Txid)> {
+        self.name.map(|(txid, _)| (self.stamp, txid))
     }
 
     /// What two copies of one call have in common, beside their subjects.

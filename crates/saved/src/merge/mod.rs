@@ -2,8 +2,10 @@
 //!
 //! An import goes by stamps, and two stores' stamps are in order only where one store had [seen](Knowledge) the
 //! other's call. So a merge pairs the calls that disagree, [rules](Ruling) on each pair, and gives the backup's calls
-//! the stamps that make the imports come out so. The node's own stamps never change.
+//! the stamps that make the imports come out so. The node's own stamps never change. What no stamp can
+//! bring about, it [amends](amendments) in the records themselves.
 
+mod amendments;
 mod history;
 mod knowledge;
 mod plan;
@@ -99,10 +101,6 @@ impl Merge {
         self.each_ruling(|own, other, ruling| {
             let wanted = if other.is_wanted() { other } else { own };
             let contested = wanted.name.map(|(txid, _)| Contested::new(wanted.owner, txid));
-            if ruling == Ruling::Dispute && own.is_wanted_close() && other.is_wanted_close() {
-                // Either may be the revoked one.
-                plan.disputes.extend(own.name.map(|(txid, _)| Contested::new(own.owner, txid)));
-            }
             let is_ended = own.kind == Kind::Ending || other.kind == Kind::Ending;
             match ruling {
                 Ruling::Dispute => plan.disputes.extend(contested),
@@ -120,6 +118,7 @@ impl Merge {
                 losers.push((*other, own.stamp));
             }
         });
+        self.amend(&mut plan);
         // Its later calls go up too, which keeps the backup's own order.
         let unseen = self.backup.unseen().filter(|stamp| lifts_from.is_some_and(|it| *stamp >= it));
         let highest = self.backup.history.highest();
@@ -150,20 +149,10 @@ impl Merge {
             let is_coin = matches!(ours[0].subject, Subject::Coin(_));
             let unarmed =
                 Vec::from_iter(theirs.iter().filter(|it| !backup.call(it).is_armed()).copied());
-            // But no sequence decides between a close in a slot and one without.
-            let [slotless, slotted] = [false, true].map(|has_slot| {
-                let is_rival = |it: &Call| it.is_wanted_close() && it.has_slot == has_slot;
-                Vec::from_iter(theirs.iter().filter(|it| is_rival(backup.call(it))).copied())
-            });
             for mention in ours {
                 let own = node.call(mention);
-                let closes = match own.has_slot {
-                    _ if !is_coin || !own.is_wanted_close() => &[][..],
-                    true => &slotless,
-                    false => &slotted,
-                };
                 let others = if is_coin && own.is_armed() { &unarmed[..] } else { theirs };
-                for their in others.iter().chain(closes) {
+                for their in others {
                     let other = backup.call(their);
                     let ruling = match is_coin {
                         true => {
@@ -171,7 +160,7 @@ impl Merge {
                         }
                         // The node has taken that ending back itself.
                         false if !own.is_wanted() && wanted_here.contains(&other.name) => None,
-                        false => between_wishes(own, other),
+                        false => between_wishes(own, other, mention.subject),
                     };
                     let is_taken_back = !other.is_wanted() && wanted_there.contains(&own.name);
                     let ruling = ruling.map(|it| if is_taken_back { Ruling::Node } else { it });
@@ -222,8 +211,12 @@ impl Side {
 
     /// The stamps of the calls that the other store may not have seen.
     fn unseen(&self) -> impl Iterator<Item = Timestamp> {
-        let own = self.history.calls.iter().zip(&self.is_shared).filter(|(_, shared)| !**shared);
-        own.map(|(call, _)| call.stamp).filter(|stamp| *stamp > self.seen_upto)
+        let calls = self.history.calls.iter().enumerate();
+        calls.filter(|(place, _)| self.is_unseen(*place)).map(|(_, call)| call.stamp)
+    }
+
+    fn is_unseen(&self, place: usize) -> bool {
+        !self.is_shared[place] && self.history.calls[place].stamp > self.seen_upto
     }
 
     /// The names of those that it still wants.
@@ -235,24 +228,33 @@ impl Side {
 
 /// For two calls that name one transaction, channel or watch, and of which no store has seen both. `None` if their order
 /// does not matter.
-fn between_wishes(own: &Call, other: &Call) -> Option<Ruling> {
+fn between_wishes(own: &Call, other: &Call, subject: Subject) -> Option<Ruling> {
     let (wanted, ended) = match (own.is_wanted(), other.is_wanted()) {
         (true, true) => {
             let differ = own.deadline.zip(other.deadline).is_some_and(|(a, b)| a != b);
-            // As the earlier it would be left out, and an ending that has seen only the node's would end both.
-            let agreed = other.is_twin_of(own).then_some(Ruling::Backup);
+            // As the earlier it would be left out, and an ending that has seen only the node's would end both. An
+            // arming's terms would go too.
+            let agreed =
+                (other.is_twin_of(own) || other.arms_same_as(own)).then_some(Ruling::Backup);
             return (own.name == other.name && differ).then_some(Ruling::Dispute).or(agreed);
         }
         (true, false) => (own, other),
         (false, true) => (other, own),
         (false, false) => return None,
     };
-    (ended.kind == Kind::Ending || ended.name == wanted.name).then_some(match wanted.kind {
-        // Whether its bump ends it too is a matter between rivals.
-        _ if ended.fate == Fate::Superseded => Ruling::Wanted,
-        Kind::Watch | Kind::Guard => Ruling::Wanted,
-        _ => Ruling::Dispute,
-    })
+    // That tombstone may stand for a close's revocation, so no ruling puts it below the close.
+    let is_of_close = matches!(subject, Subject::Copies(_)) && wanted.kind == Kind::Close;
+    (ended.kind == Kind::Ending && !is_of_close || ended.name == wanted.name).then_some(
+        match wanted.kind {
+            // Whether its bump ends it too is a matter between rivals.
+            _ if ended.fate == Fate::Superseded => Ruling::Wanted,
+            Kind::Watch | Kind::Guard => Ruling::Wanted,
+            _ if matches!(subject, Subject::Channel(_)) && wanted.outlasts_disarming() => {
+                Ruling::Wanted
+            }
+            _ => Ruling::Dispute,
+        },
+    )
 }
 
 /// The same for two that spend one coin by different transactions. The later ends the other only if it pays more.

@@ -13,6 +13,9 @@ use crate::transfer::{Ancestor, Export, Import};
 use crate::watch::WatchChange;
 use crate::{Submitter, Timestamp};
 
+/// Some records, by their [keys](Call::key).
+type Keys = BTreeSet<(Timestamp, Txid)>;
+
 /// What a [`Merge`](super::Merge) comes to. The default changes nothing.
 #[derive(Debug, Default)]
 pub struct MergePlan {
@@ -26,7 +29,10 @@ pub struct MergePlan {
     /// The highest stamp that each of these calls may have.
     lowered: BTreeMap<Timestamp, Timestamp>,
     /// The records that could only undo something of the node's. A remainder has the stamp of its whole.
-    left_out: BTreeSet<(Timestamp, Txid)>,
+    left_out: Keys,
+    /// The closes and the firings that are [amended](super::amendments): the node's, and the backup's.
+    pub(super) held: [Keys; 2],
+    pub(super) awake: [Keys; 2],
 }
 
 /// A record on which the two stores disagree.
@@ -56,32 +62,67 @@ impl MergePlan {
     }
 
     pub(super) fn leave_out(&mut self, call: &Call) {
-        self.left_out.extend(call.name.map(|(txid, _)| (call.stamp, txid)));
+        self.left_out.extend(call.key());
     }
 
     /// The bytes to import in place of an export's, unless it is left out.
     pub fn apply<'a>(&self, bytes: &'a [u8]) -> Option<Cow<'a, [u8]>> {
-        let same = Some(Cow::Borrowed(bytes));
-        if self.is_plain() || Ancestor::decode(bytes).is_some() {
-            return same;
-        } else if let Some(rows) = WatchChange::import(bytes) {
-            let moved = rows.ok().and_then(|rows| rows.export_with(|it| self.stamp_for(it)));
-            return moved.map(Cow::Owned).or(same);
-        }
-        let Ok(Import { mut body, record_state }) = Import::decode(bytes) else { return same };
-        let name = body.record.txids(0).last().map(|txid| (body.record.called_at(), txid));
-        if name.is_some_and(|name| self.left_out.contains(&name)) {
-            return None;
-        }
-        match self.restamp(&mut body.record) {
-            true => Some(Export::new(body, record_state, Vec::new()).bytes.into()),
-            false => same,
+        match self.is_plain() {
+            true => Some(Cow::Borrowed(bytes)),
+            false => self.rewrite(bytes, (&self.held[1], &self.awake[1])),
         }
     }
 
-    /// Whether every export is imported as it is.
+    /// What the node must import of one of its own exports, before any of the backup's.
+    pub fn amend(&self, bytes: &[u8]) -> Option<Vec<u8>> {
+        match Self::default().rewrite(bytes, (&self.held[0], &self.awake[0]))? {
+            Cow::Owned(amended) => Some(amended),
+            Cow::Borrowed(_) => None,
+        }
+    }
+
+    /// Whether it must import any.
+    pub fn amends_node(&self) -> bool {
+        !self.held[0].is_empty() || !self.awake[0].is_empty()
+    }
+
+    /// Whether every export of the backup is imported as it is.
     pub fn is_plain(&self) -> bool {
-        self.lifted.is_empty() && self.lowered.is_empty() && self.left_out.is_empty()
+        self.lifted.is_empty()
+            && self.lowered.is_empty()
+            && self.left_out.is_empty()
+            && self.held[1].is_empty()
+            && self.awake[1].is_empty()
+    }
+
+    fn rewrite<'a>(&self, bytes: &'a [u8], (held, awake): (&Keys, &Keys)) -> Option<Cow<'a, [u8]>> {
+        let same = Some(Cow::Borrowed(bytes));
+        if Ancestor::decode(bytes).is_some() {
+            return same;
+        } else if let Some(rows) = WatchChange::import(bytes) {
+            let Ok(rows) = rows else { return same };
+            let [is_left_out, is_held] = [&self.left_out, held]
+                .map(|keys| rows.armed_name().is_some_and(|it| keys.contains(&it)));
+            if is_left_out {
+                return None;
+            }
+            return rows.export_with(|it| self.stamp_for(it), is_held).map(Cow::Owned).or(same);
+        }
+        let Ok(Import { mut body, record_state }) = Import::decode(bytes) else { return same };
+        let record = &mut body.record;
+        let name = record.txids(0).last().map(|txid| (record.called_at(), txid));
+        if name.is_some_and(|name| self.left_out.contains(&name)) {
+            return None;
+        }
+        let has_moved = self.restamp(record);
+        let stays = name.is_some_and(|it| awake.contains(&it));
+        if let Some(fuse) = record.fuse.as_mut().filter(|_| stays) {
+            fuse.fired_at = fuse.armed_at;
+        }
+        match has_moved || stays {
+            true => Some(Export::new(body, record_state, Vec::new()).bytes.into()),
+            false => same,
+        }
     }
 
     fn stamp_for(&self, stamp: Timestamp) -> Timestamp {

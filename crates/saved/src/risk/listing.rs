@@ -104,7 +104,7 @@ impl Saved {
             Some((record.txids(ladders.shown(slot)).last()?, record.label()))
         });
         RiskStats {
-            at_risk,
+            at_risk: at_risk + self.watcher.stranded_count(viewer),
             missed,
             armed_under_price: self.watcher.census().count_under(price.into(), viewer),
             held: self.watcher.held_count(viewer),
@@ -142,10 +142,10 @@ impl Saved {
         if has_room {
             let start = after.and_then(|it| it.checked_sub(ARMED)).unwrap_or(0) as u32;
             let wanted = (start, limit.saturating_sub(records.len()));
-            let (page, held) =
+            let (page, hazards) =
                 self.watcher.at_risk((price.into(), viewer), wanted, &reconciler.records)?;
-            let describe = |it| describe_armed(it, held.contains(&it.id()), price);
-            records.extend(page.records.iter().filter_map(|(it, _)| describe(it)));
+            let listed = page.records.iter().zip(hazards);
+            records.extend(listed.map(|((armed, _), hazard)| describe_armed(armed, hazard, price)));
             cursor = page.next.map(|slot| ARMED | u128::from(slot));
         }
         let (height, stats) = (cx.tip_height(), self.risk_stats(price, viewer));
@@ -195,12 +195,10 @@ fn describe(
     }))
 }
 
-fn describe_armed(armed: &Armed, is_held: bool, price: FeeRate) -> Option<AtRisk> {
-    let feerate = armed.best.or(is_held.then_some(FeeRate::new(0, 1)))?;
-    let (label, hazard) =
-        (armed.memo.label.clone(), if is_held { Hazard::Held } else { Hazard::UnderPrice });
+fn describe_armed(armed: &Armed, hazard: Hazard, price: FeeRate) -> AtRisk {
+    let (feerate, label) = (armed.best.unwrap_or(FeeRate::new(0, 1)), armed.memo.label.clone());
     let rungs = |(count, _)| Rungs { shown: 0, count: count as usize, top: feerate.into() };
-    Some(AtRisk {
+    AtRisk {
         txids: armed.shown_txids().into(),
         submitter: armed.owner,
         state: PackageState::Armed,
@@ -212,7 +210,7 @@ fn describe_armed(armed: &Armed, is_held: bool, price: FeeRate) -> Option<AtRisk
         funding: armed.funding,
         blocks: armed.blocks(),
         parcel: None,
-    })
+    }
 }
 
 /// What a chunk that pays `own` must add to pay `price`, if anything.

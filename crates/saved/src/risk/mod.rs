@@ -35,7 +35,8 @@ pub enum Hazard {
 /// How much is at risk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RiskStats {
-    /// The open records that would not make the next block, or have missed their deadlines.
+    /// The open records that would not make the next block, or have missed their deadlines. And the armed ones that
+    /// would fire but for a parent which has gone.
     pub at_risk: usize,
     /// Those that have missed them.
     pub missed: usize,

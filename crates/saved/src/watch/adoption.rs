@@ -11,7 +11,7 @@ use ferro_chain::hashing::sha256;
 use ferro_wire::{Moment, Reader, WireError};
 
 use super::codec::{Codec, codec_of_fields};
-use super::request::{Step, WatchChange};
+use super::request::{Credit, Step, WatchChange};
 use super::row::{Amendment, Finding, Hold, Item, Key, Own, Row, Stamped};
 use super::scan::Scan;
 use super::slots::RowSlot;
@@ -49,7 +49,10 @@ impl Note {
     pub fn open(bytes: &[u8]) -> Result<(WatchChange, u64), WireError> {
         let Self { last_serial, mut items } = Self::decode(bytes)?;
         let Some((Stamped(Item::Hold(hold), _), _)) = items.first() else {
-            return Ok((WatchChange { is_sound: true, ..WatchChange::copy(items) }, last_serial));
+            return Ok((
+                WatchChange { credit: Credit::Sound, ..WatchChange::copy(items) },
+                last_serial,
+            ));
         };
         let amendment =
             Amendment { doubts: hold.doubted, releases: hold.released, lifts: hold.fenced };

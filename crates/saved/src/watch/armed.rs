@@ -72,9 +72,14 @@ pub struct Armed {
     pub(crate) sightings: Option<Box<Sightings>>,
     /// Left encoded, so that a start need not hash them.
     txs: Box<[u8]>,
-    /// Some of those as earlier armings had them, since which witness is valid may show only when it fires. And their
-    /// [ancestors](Self::ancestors).
+    /// Some of those as earlier armings had them, since which witness is valid may show only when it fires.
     twins: Box<[u8]>,
+    /// The parents that were only pooled when it was armed, and that it [borrows](super::loans).
+    pub(super) loans: Vec<Txid>,
+    /// Those with their ancestors, while the table has no rows for them. They are not stored with it.
+    pub(super) ancestors: Vec<Tx>,
+    /// Whether a merge has made a [close](Self::is_close) of it, though it has no slot or `funding` to show that.
+    pub(super) is_suspect: bool,
 }
 
 /// A row's kind says whether a goal comes first.
@@ -124,6 +129,9 @@ impl Arming {
             vet(rung).map_err(|refusal| BadLadder::Invalid(rung, Box::new(refusal)))?;
         }
         vet_unfunded(children, pool.limits())?;
+        let ancestors = self.pooled_ancestors(pool);
+        let loans =
+            self.coins().map(|coin| coin.txid).filter(|it| find_tx(&ancestors, it).is_some());
         Ok(Ok(Armed {
             funding: self.funding,
             txids: all().map(Tx::txid).collect(),
@@ -140,7 +148,10 @@ impl Arming {
                 chain,
             ),
             txs: Vec::from_iter(all().map(Tx::bytes)).concat().into(),
-            twins: encoded(&self.pooled_ancestors(pool)),
+            twins: Box::default(),
+            loans: Vec::from_iter(BTreeSet::from_iter(loans)),
+            ancestors,
+            is_suspect: false,
         }))
     }
 
@@ -293,28 +304,10 @@ impl Armed {
         &self.txids[self.txids.len() - self.ladder.map_or(0, |(count, _)| count as usize)..]
     }
 
-    /// The ancestors that were pooled when it was armed.
-    pub(super) fn ancestors(&self) -> Vec<Tx> {
-        Vec::from_iter(
-            decoded(&self.twins).into_iter().filter(|tx| !self.txids.contains(&tx.txid())),
-        )
-    }
-
-    /// For a call's arming, which has no earlier witnesses yet.
-    pub(super) fn leave_out_ancestors(&mut self) {
-        self.twins = Box::default();
-    }
-
-    /// Keeps no copy of a parent that `is_saved` apart, so that its wallet can still end it.
+    /// Borrows no parent that `is_saved` apart, so that its wallet can still end it.
     pub(crate) fn leave_out_parents(&mut self, is_saved: impl Fn(Txid) -> bool) {
-        let mut ancestors = decoded(&self.twins);
-        if !ancestors.is_empty()
-            && let Ok(arming) = self.open()
-        {
-            let is_parent = |txid| arming.coins().any(|coin| coin.txid == txid);
-            ancestors.retain(|tx| !(is_parent(tx.txid()) && is_saved(tx.txid())));
-            self.twins = encoded(&ancestors);
-        }
+        let saved = Vec::from_iter(self.loans.extract_if(.., |txid| is_saved(*txid)));
+        self.ancestors.retain(|tx| !saved.contains(&tx.txid()));
     }
 
     /// Its deadline, in blocks after its start.
@@ -396,12 +389,10 @@ impl Armed {
     /// A repeat waits for the same parents as the arming before it, counts from the same block, and keeps
     /// its witnesses, its ancestors and all that it does not say anew.
     pub(super) fn follow(&mut self, earlier: &Self) {
-        let mut ancestors = earlier.ancestors();
-        self.awaited.retain(|txid| find_tx(&ancestors, txid).is_none());
-        let is_new = |tx: &Tx| {
-            find_tx(&ancestors, &tx.txid()).is_none() && !earlier.awaited.contains(&tx.txid())
-        };
-        ancestors.extend(Vec::from_iter(self.ancestors().into_iter().filter(is_new)));
+        self.awaited.retain(|txid| !earlier.loans.contains(txid));
+        self.loans.retain(|txid| !earlier.awaited.contains(txid) && !earlier.loans.contains(txid));
+        self.loans.extend(&earlier.loans);
+        self.is_suspect |= earlier.is_suspect;
         let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
         (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
         let Particulars { memo, goal, funding, .. } =
@@ -412,7 +403,6 @@ impl Armed {
         let mut others =
             [&earlier.twins, &earlier.txs, &self.twins].map(|txs| decoded(txs)).concat();
         others.sort_by_key(Tx::weight);
-        others.retain(|tx| self.txids.contains(&tx.txid()));
         let (mut kept, mut twins) = (decoded(&self.txs), Vec::new());
         for tx in others {
             let has_room = kept.iter().filter(|own| own.txid() == tx.txid()).count() <= MAX_TWINS
@@ -422,12 +412,13 @@ impl Armed {
                 kept.push(tx);
             }
         }
-        self.twins = [&twins[..], &encoded(&ancestors)].concat().into();
+        self.twins = twins.into();
     }
 
     pub(super) fn read_without_height(reader: &mut Reader<'_>) -> Result<Self, WireError> {
         let ((funding, txids), (awaited, (ladder, txs))) = Codec::read(reader)?;
         let (goal, owner, memo, best, height, sightings, twins) = Default::default();
+        let (loans, ancestors, is_suspect) = Default::default();
         Ok(Self {
             funding,
             txids,
@@ -441,6 +432,9 @@ impl Armed {
             height,
             sightings,
             twins,
+            loans,
+            ancestors,
+            is_suspect,
         })
     }
 
@@ -452,7 +446,7 @@ impl Armed {
             self.txs.windows(txid.len()).any(|bytes| bytes[0] == txid[0] && bytes == txid)
                 && self.open().is_ok_and(|arming| arming.coins().any(|coin| coin == funding))
         };
-        self.memo.claim.is_some() || self.funding.is_some_and(spends)
+        self.is_suspect || self.memo.claim.is_some() || self.funding.is_some_and(spends)
     }
 
     pub(super) fn is_justice(&self) -> bool {
@@ -465,14 +459,11 @@ impl Armed {
     }
 
     pub(super) fn disk_bytes(&self) -> u64 {
+        // Its loans are smaller than the inputs that they are for, and a slot's next state must fit with them.
         let id_bytes = size_of_val(&*self.txids) + size_of_val(&*self.awaited);
         let label_bytes = self.memo.label.as_ref().map_or(0, |label| label.as_str().len());
         (OVERHEAD_BYTES + id_bytes + label_bytes + self.txs.len() + self.twins.len()) as u64
     }
-}
-
-fn encoded(txs: &[Tx]) -> Box<[u8]> {
-    Vec::from_iter(txs.iter().map(Tx::bytes)).concat().into()
 }
 
 fn decoded(txs: &[u8]) -> Vec<Tx> {

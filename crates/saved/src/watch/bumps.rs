@@ -50,8 +50,9 @@ impl Watcher {
             let armed =
                 row.item.armed().filter(|it| it.memo != Memo::default() || it.ladder.is_some())?;
             let arming = armed.open().ok()?;
-            let start =
-                armed.blocks().and_then(|_| Parents::of((&arming, armed), reconciler, cx).ok());
+            let start = armed
+                .blocks()
+                .and_then(|_| Parents::of((&arming, armed), table, reconciler, cx).ok());
             let start = start.map(|parents| count_start((&arming, armed), &parents, cx));
             let mut fired = row.fired(armed, arming, table.index_of(slot, &row));
             fired.fuse.start = start.unwrap_or_default();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use ferro_wire::courier::Priority;
 
+use super::lent::Lent;
 use super::row::Item;
 use super::slots::RowSlot;
 use super::tombstones::Kind;
@@ -46,6 +47,7 @@ impl Census {
         let (usage, own_bids) = self.by_owner.entry(owner).or_default();
         let add = |sum: &mut u64, count: u64| *sum = sum.strict_add_signed(sign * count as i64);
         add(&mut usage.watched, item.watched().is_some().into());
+        add(&mut usage.ancestor_bytes, item.lent().map_or(0, Lent::disk_bytes));
         match Kind::of(item) {
             Some(_) => add(&mut usage.tombstones, 1),
             None if item.is_tombstone() => add(&mut usage.unpaid_armed_bytes, MARK_BYTES),

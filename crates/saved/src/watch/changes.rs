@@ -284,7 +284,7 @@ impl Changes {
         line: &mut Calls,
         cx: &Context<'_>,
     ) -> (Entry, Vec<Waiting>) {
-        let mut draft = PendingEntry::new(state, self.fresh_id, cx);
+        let mut draft = PendingEntry::new(state, (self.fresh_id, self.quota), cx);
         let mut calls = Vec::<Waiting>::new();
         while let Some(mut call) =
             self.waiting.pop_front_if(|call| draft.has_room_for(&call.change))

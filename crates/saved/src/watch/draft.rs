@@ -1,6 +1,7 @@
 //! Judges calls against the table, and gathers their effects in one entry.
 
 mod former;
+mod lending;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +12,7 @@ use ferro_wire::Clock;
 use super::armed::{Armed, Arming};
 use super::claims::Vetting;
 use super::entry::{Entry, Removals};
-use super::request::{MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
+use super::request::{Credit, MAX_ARMED_PER_TXID, Source, Step, WatchChange, WatchLimit};
 use super::row::{
     Amendment, Finding, Head, Hold, Item, Key, Removal, Row, RowId, SERIALS_PER_MS, Shown, Stamped,
 };
@@ -25,8 +26,6 @@ use crate::{
     Ending, ImportOutcome, Reply, SavedSettings, StorageError, Submitter, Timestamp, Usage,
 };
 
-/// A few ordinary payments.
-const SMALL_ANCESTORS_BYTES: u64 = 2 << 10;
 /// About 2 ms of the main loop at each member. An armed record counts as its size in such rows.
 const ROWS_PER_ENTRY: u64 = 2_048;
 const ROW_BYTES: u64 = 128;
@@ -63,8 +62,10 @@ pub(super) struct PendingEntry<'a> {
     may_revert: bool,
     watched: usize,
     armed_bytes: u64,
-    /// The watches and the armed bytes that it adds for each account.
-    taken: BTreeMap<Submitter, (u64, u64)>,
+    /// What it adds for each account.
+    taken: BTreeMap<Submitter, Usage>,
+    /// What the ancestors of an owner without an allowance may take.
+    ancestor_room_bytes: u64,
     room: u64,
 }
 
@@ -105,7 +106,7 @@ impl<'a> PendingEntry<'a> {
     /// The table gets `fresh_id` if it has none yet.
     pub fn new(
         (table, removals, records): (&'a Table, &'a Removals, &'a Records),
-        fresh_id: u64,
+        (fresh_id, quota): (u64, Quota),
         cx: &'a Context<'_>,
     ) -> Self {
         // The write of an import must take that to the ceiling.
@@ -135,6 +136,7 @@ impl<'a> PendingEntry<'a> {
             watched: table.watched_count(),
             armed_bytes: table.armed_bytes,
             taken: BTreeMap::new(),
+            ancestor_room_bytes: quota.armed_bytes,
             room: ROWS_PER_ENTRY,
         }
     }
@@ -165,12 +167,6 @@ impl<'a> PendingEntry<'a> {
         {
             self.vetting.vet(armed)?;
         }
-        if change.source == Source::Call
-            && quota.is_some_and(|quota| self.lacks_room_for_ancestors(change, quota))
-            && let Some(Step::Add(Stamped(Item::Armed(armed), _), _)) = change.steps.front_mut()
-        {
-            armed.leave_out_ancestors();
-        }
         if let Some(limit) =
             quota.and_then(|quota| self.exceeded_by(change, quota.for_source(change.source)))
         {
@@ -198,7 +194,11 @@ impl<'a> PendingEntry<'a> {
                 Step::Fence => self.amend(Amendment::default(), true).map(|()| true),
                 Step::Show { slot, serial } => self.show((slot, serial), change).map(|()| true),
                 Step::End { slot, serial, ending } => match self.row_in(slot) {
-                    Ok(Some(row)) if row.serial == serial => {
+                    // An arming may have come to borrow it since.
+                    Ok(Some(row))
+                        if row.serial == serial
+                            && !self.table.must_lend(&row, self.clock, self.chain) =>
+                    {
                         self.end_by_itself((slot, &row), ending, change).map(|()| true)
                     }
                     other => other.map(|_| true),
@@ -216,22 +216,6 @@ impl<'a> PendingEntry<'a> {
         // Only the last call of an entry may have more.
         self.room = if change.steps.is_empty() { self.room } else { 0 };
         Ok(())
-    }
-
-    /// A wallet has not asked for those copies, so they never have its arming refused, and large ones leave it half
-    /// of each quota.
-    fn lacks_room_for_ancestors(&self, change: &WatchChange, quota: Quota) -> bool {
-        let Some(Item::Armed(armed)) = change.next_item() else { return false };
-        let bytes = armed.ancestors().iter().map(|tx| u64::from(tx.size())).sum::<u64>();
-        let doubled = |used: u64| 2 * (used + armed.disk_bytes());
-        let is_past_half = || {
-            !quota.allows_armed(doubled(self.armed_bytes))
-                || change.caller.1.is_some_and(|own| {
-                    doubled(self.usage_of(armed.owner).armed_bytes) > own.armed_quota_bytes
-                })
-        };
-        bytes > SMALL_ANCESTORS_BYTES && is_past_half()
-            || bytes > 0 && self.exceeded_by(change, quota).is_some()
     }
 
     /// It goes by the index alone, so about one new row in a thousand passes for a repeat.
@@ -281,10 +265,11 @@ impl<'a> PendingEntry<'a> {
     fn usage_of(&self, owner: Submitter) -> Usage {
         let usage = self.records.catalog.usages.charged_to(owner, self.clock);
         let usage = usage.with_rows(self.table.census.usage(owner));
-        let (watched, armed_bytes) = self.taken.get(&owner).copied().unwrap_or_default();
+        let taken = self.taken.get(&owner).copied().unwrap_or_default();
         Usage {
-            watched: usage.watched + watched,
-            armed_bytes: usage.armed_bytes + armed_bytes,
+            watched: usage.watched + taken.watched,
+            armed_bytes: usage.armed_bytes + taken.armed_bytes,
+            ancestor_bytes: usage.ancestor_bytes + taken.ancestor_bytes,
             ..usage
         }
     }
@@ -297,8 +282,8 @@ impl<'a> PendingEntry<'a> {
         change: &mut WatchChange,
     ) -> Result<bool, StorageError> {
         let id = item.id();
-        let is_unreadable =
-            self.may_revert && matches!(item, Item::Tombstone(Removal::Copies(..), _));
+        let is_unreadable = self.may_revert
+            && matches!(item, Item::Tombstone(Removal::Copies(..), _) | Item::Lent(_));
         if self.added.contains(&id) || is_unreadable {
             return Ok(true);
         }
@@ -312,9 +297,7 @@ impl<'a> PendingEntry<'a> {
         let outranks = |row: &Row, stamp| Some(row.stamp) >= stamp;
         if is_copy
             && (tombstones.iter().any(|(_, row)| outranks(row, stamp))
-                || self.is_outranked(&item)?
-                || copy.is_none() && self.precedes_slot(&item, stamp)?
-                || stamp.is_none() && self.has_fired(&item)?)
+                || self.has_moved_on((&item, stamp), copy.is_some())?)
         {
             if change.outcome == ImportOutcome::Known {
                 change.outcome = ImportOutcome::Superseded;
@@ -336,11 +319,16 @@ impl<'a> PendingEntry<'a> {
         if !is_repeat && after.is_some_and(is_late) {
             return Ok(false);
         }
-        if let (Item::Armed(new), Some(old)) = (&mut item, earlier) {
-            new.follow(old);
+        let is_disputed = change.credit == Credit::Disputed;
+        if let Item::Armed(new) = &mut item {
+            earlier.inspect(|old| new.follow(old));
+            new.is_suspect |= is_disputed && !new.is_close();
         }
+        // A dispute is about that very call, and says nothing of its wallet's next.
+        let is_known =
+            |held: &Row| outranks(held, stamp) && !(is_disputed && Some(held.stamp) == stamp);
         let (slot, serial) = match &copy {
-            Some((slot, held)) if is_copy && outranks(held, stamp) => (*slot, held.serial),
+            Some((slot, held)) if is_copy && is_known(held) => (*slot, held.serial),
             _ => {
                 let is_copy = is_copy && self.counts_as_copy(&item, copy.as_ref(), change)?;
                 let stamps = &self.records.store.stamps;
@@ -357,12 +345,24 @@ impl<'a> PendingEntry<'a> {
                 if let Some((_, old)) = &copy {
                     self.note_new_terms((&old.item, &item), stamp)?;
                 }
+                self.lend_to(&mut item, stamp, change.caller.1)?;
                 self.added.insert(id);
                 self.write(item, (stamp, is_copy), copy)
             }
         };
         self.entry.findings.extend(finding.map(|finding| (slot, Finding { serial, ..*finding })));
         Ok(true)
+    }
+
+    /// Whether later states or its firing keep a copy out, with no tombstone to say so.
+    fn has_moved_on(
+        &self,
+        (item, stamp): (&Item, Option<Timestamp>),
+        is_here: bool,
+    ) -> Result<bool, StorageError> {
+        Ok(self.is_outranked(item)?
+            || !is_here && self.precedes_slot(item, stamp)?
+            || stamp.is_none() && self.has_fired(item)?)
     }
 
     /// A close that does is [held](super::holds). One that could fire here or at its member a moment ago still can.
@@ -380,7 +380,9 @@ impl<'a> PendingEntry<'a> {
                 && self.table.closes.contains(*slot)
                 && !self.table.holds_back(*slot, old)
         };
-        if change.is_sound || old.is_some_and(is_free) {
+        if change.credit == Credit::Sound
+            || change.credit == Credit::Plain && old.is_some_and(is_free)
+        {
             return Ok(false);
         }
         self.amend(Amendment::default(), false).map(|()| true)
@@ -507,7 +509,7 @@ impl<'a> PendingEntry<'a> {
         if old.is_none() {
             self.watched += usize::from(item.watched().is_some());
             self.armed_bytes += bytes;
-            let (watched, armed_bytes) = self.taken.entry(item.owner()).or_default();
+            let Usage { watched, armed_bytes, .. } = self.taken.entry(item.owner()).or_default();
             *watched += u64::from(item.watched().is_some());
             *armed_bytes += bytes;
         }

@@ -1,12 +1,13 @@
-//! The table in a backup, as records that `importpackage` takes like any other: one for each armed row, and one
-//! for each thousand outpoints or tombstones. Each row keeps its stamp.
+//! The table in a backup, as records that `importpackage` takes like any other: one for each armed row or
+//! ancestor, and one for each thousand outpoints or tombstones. Each row keeps its stamp.
 
+use ferro_chain::Txid;
 use ferro_wire::WireError;
 
 use super::armed::Armed;
 use super::codec::{Codec, VERSION};
-use super::request::{Step, WatchChange};
-use super::row::{DORMANT, Finding, Item, Key, Removal, Row, Stamped};
+use super::request::{Credit, Step, WatchChange};
+use super::row::{DORMANT, Finding, Hold, Item, Key, Removal, Row, Stamped};
 use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, decode, missing};
 use crate::merge::{History, Subject, Trigger};
@@ -25,32 +26,38 @@ pub(crate) struct WatchSnapshot {
     tombstones: RowSlotSet,
     watches: RowSlotSet,
     armed: RowSlotSet,
+    lent: RowSlotSet,
     /// Where each record begins, once it is sorted.
     starts: Vec<RowSlot>,
 }
 
-/// Some watched outpoints with their spends, an armed record, or else some tombstones.
+/// Some watched outpoints with their spends, an armed record, an ancestor of such, or else some tombstones.
 #[derive(Debug)]
 pub struct WatchExport {
     /// How many outpoints there are.
     pub outpoints: usize,
     /// The record, and when it was armed.
     pub armed: Option<(Armed, Timestamp)>,
+    /// Whether it is an ancestor.
+    pub is_ancestor: bool,
     /// What [`WatchChange::import`] takes.
     pub bytes: Vec<u8>,
 }
 
 impl WatchSnapshot {
     pub(super) fn of(table: &Table) -> Self {
-        let [tombstones, watches, armed] =
-            [&table.tombstones, &table.watches, &table.armed].map(RowSlotSet::clone);
-        Self { tombstones, watches, armed, starts: Vec::new() }
+        let [tombstones, watches, armed, lent] =
+            [&table.tombstones, &table.watches, &table.armed, &table.lent].map(RowSlotSet::clone);
+        Self { tombstones, watches, armed, lent, starts: Vec::new() }
     }
 
     pub fn sort(&mut self) {
         let small = [&self.tombstones, &self.watches].into_iter();
         let starts = small.flat_map(|set| set.members_from(RowSlot(0)).step_by(ROWS_PER_RECORD));
-        self.starts = starts.chain(self.armed.members_from(RowSlot(0))).collect();
+        // An ancestor comes after its borrowers, since it would not wait long for them.
+        let single =
+            [&self.armed, &self.lent].into_iter().flat_map(|set| set.members_from(RowSlot(0)));
+        self.starts = starts.chain(single).collect();
     }
 
     pub fn has_armed(&self) -> bool {
@@ -70,6 +77,7 @@ impl WatchSnapshot {
         let (start, mut items, mut spender_bytes) = (self.starts[place], Vec::new(), 0);
         let (set, count) = match start {
             _ if self.armed.contains(start) => (&self.armed, 1),
+            _ if self.lent.contains(start) => (&self.lent, 1),
             _ if self.watches.contains(start) => (&self.watches, ROWS_PER_RECORD),
             _ => (&self.tombstones, ROWS_PER_RECORD),
         };
@@ -86,7 +94,8 @@ impl WatchSnapshot {
         let Stamped(first, stamp) = &items[0].0;
         let outpoints = if first.watched().is_some() { items.len() } else { 0 };
         let armed = first.armed().cloned().zip(*stamp);
-        Ok(WatchExport { outpoints, armed, bytes: record_of(&items) })
+        let is_ancestor = first.lent().is_some();
+        Ok(WatchExport { outpoints, armed, is_ancestor, bytes: record_of(&items) })
     }
 }
 
@@ -135,9 +144,23 @@ impl WatchChange {
         }
     }
 
-    /// The bytes of an import with other stamps, if any of those differs.
-    pub(crate) fn export_with(self, restamp: impl Fn(Timestamp) -> Timestamp) -> Option<Vec<u8>> {
-        let (mut items, mut is_changed) = (Vec::new(), false);
+    /// If it imports one armed record, that one's stamp and the txid by which its wallet knows it.
+    pub(crate) fn armed_name(&self) -> Option<(Timestamp, Txid)> {
+        let (Some(Step::Add(Stamped(item, stamp), _)), 1) = (self.steps.front(), self.steps.len())
+        else {
+            return None;
+        };
+        stamp.zip(item.armed()?.shown_txids().last().copied())
+    }
+
+    /// The bytes of an import with other stamps, if anything differs. A hold at its start says that it `is_disputed`.
+    pub(crate) fn export_with(
+        self,
+        restamp: impl Fn(Timestamp) -> Timestamp,
+        is_disputed: bool,
+    ) -> Option<Vec<u8>> {
+        let hold = is_disputed.then(|| (Stamped(Item::Hold(Hold::default()), None), None));
+        let (mut items, mut is_changed) = (Vec::from_iter(hold), is_disputed);
         for step in self.steps {
             let Step::Add(Stamped(item, stamp), finding) = step else { continue };
             is_changed |= stamp.map(&restamp) != stamp;
@@ -149,20 +172,23 @@ impl WatchChange {
     /// `None` if these are not the bytes of a [`WatchExport`].
     pub fn import(bytes: &[u8]) -> Option<Result<Self, WireError>> {
         bytes.starts_with(&START).then(|| {
-            let items = Vec::<(Stamped, Option<Finding>)>::decode(&unsealed(bytes)?[1..])?;
+            let mut items = Vec::<(Stamped, Option<Finding>)>::decode(&unsealed(bytes)?[1..])?;
+            let is_disputed = matches!(items[..], [(Stamped(Item::Hold(_), _), _), _]);
+            items.drain(..usize::from(is_disputed));
             let is_removal = items.first().is_some_and(|(first, _)| first.0.is_tombstone());
             for (Stamped(item, stamp), _) in &items {
                 match item {
                     _ if *stamp > Some(Timestamp::MAX_IMPORTED) => {
                         return Err(WireError::Invalid("stamp"));
                     }
-                    Item::Watch(..) if !is_removal => {}
+                    Item::Watch(..) | Item::Lent(_) if !is_removal => {}
                     Item::Armed(armed) if !is_removal => _ = armed.open()?,
                     Item::Tombstone(..) if is_removal && stamp.is_some() => {}
                     _ => return Err(WireError::Invalid("kind of row")),
                 }
             }
-            Ok(Self::copy(items))
+            let credit = if is_disputed { Credit::Disputed } else { Credit::Plain };
+            Ok(Self { credit, ..Self::copy(items) })
         })
     }
 }

@@ -30,6 +30,7 @@ impl WatchChange {
                     Removal::Watch(_) | Removal::Claims(..) | Removal::Copies(..),
                     _,
                 )
+                | Item::Lent(_)
                 | Item::HandOver(_)
                 | Item::Hold(_) => {
                     return None;

@@ -5,8 +5,8 @@
 //!
 //! | Part | What it owns or does |
 //! |---|---|
-//! | [`slots`], [`codec`], [`armed`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
-//! | [`tombstones`], [`census`], [`table`] | An index of the rows, and the findings. |
+//! | [`slots`], [`codec`], [`armed`], [`lent`], [`row`], [`spend`] | What a row and a finding are, and their bytes. |
+//! | [`tombstones`], [`census`], [`table`], [`loans`] | An index of the rows, the findings, and the ancestors that rows share. |
 //! | [`search`], [`scan`] | Finding spends and parents: in old blocks, and in the pool and new blocks. |
 //! | [`listing`] | The spends since a cursor. |
 //! | [`request`], [`shown`], [`claims`], [`entry`], [`trimming`], [`draft`], [`changes`], [`export`], [`adoption`], [`salvage`] | Adding and removing rows, refills, backups, joining a group and damage. |
@@ -34,7 +34,9 @@ mod facts;
 mod holds;
 mod lateness;
 mod leaving;
+mod lent;
 mod listing;
+mod loans;
 mod parents;
 mod removal;
 mod request;
@@ -51,7 +53,7 @@ mod trimming;
 mod unapplied;
 mod waking;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ferro_chain::hashing::KeyedHasher;
 use ferro_chain::{Chain, ChainView, Tx, Txid};
@@ -67,7 +69,9 @@ use super::reconciler::Reconciler;
 use super::record::{Record, Submitter};
 use super::records::Records;
 use crate::settings::USUAL_RECORD_BYTES;
-use crate::{CallId, Event, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId};
+use crate::{
+    CallId, Event, Hazard, Reply, Routing, SavedSettings, StorageError, Timestamp, WriteId,
+};
 use adoption::{Adoption, Note};
 pub use armed::{Armed, Arming};
 pub use armed_page::{ArmedPage, ArmedQuery};
@@ -233,21 +237,34 @@ impl Watcher {
         &self.table.census
     }
 
-    /// So many of the armed records from a slot on that are held back or cannot pay `price`, and the ids of the former.
+    /// So many of the armed records from a slot on that are held back, lack a parent or cannot pay `price`, and why.
     pub fn at_risk(
         &self,
         (price, viewer): (Priority, Option<Submitter>),
         (start, limit): (u32, usize),
         records: &Records,
-    ) -> Result<(ArmedPage, BTreeSet<Txid>), StorageError> {
-        let [held, stalled] = self.held(viewer, RowSlot(start)).map(|it| it.take(limit + 1));
-        let held = BTreeSet::from_iter(held.chain(stalled));
-        let under = self.table.census.under((price, viewer), RowSlot(start)).take(limit + 1);
-        let slots = BTreeSet::from_iter(under.chain(held.iter().copied())).into_iter();
-        let page = ArmedPage::of((slots, limit), |_| true, &self.table, records)?;
-        let records = page.slots.iter().zip(&page.records).filter(|(slot, _)| held.contains(slot));
-        let ids = records.map(|(_, (armed, _))| armed.id()).collect();
-        Ok((page, ids))
+    ) -> Result<(ArmedPage, Vec<Hazard>), StorageError> {
+        let start = RowSlot(start);
+        let under = self.table.census.under((price, viewer), start).take(limit + 1);
+        let mut hazards = BTreeMap::from_iter(under.map(|slot| (slot, Hazard::UnderPrice)));
+        let stranded = self.stranded(viewer, start).take(limit + 1);
+        hazards.extend(stranded.map(|slot| (slot, Hazard::MissingAncestor)));
+        let held = self.held(viewer, start).into_iter().flat_map(|it| it.take(limit + 1));
+        hazards.extend(held.map(|slot| (slot, Hazard::Held)));
+        let page = ArmedPage::of((hazards.keys().copied(), limit), |_| true, &self.table, records)?;
+        let listed = page.slots.iter().map(|slot| hazards[slot]).collect();
+        Ok((page, listed))
+    }
+
+    /// How many armed records would fire but for a parent that has gone.
+    pub fn stranded_count(&self, viewer: Option<Submitter>) -> usize {
+        self.stranded(viewer, RowSlot(0)).count()
+    }
+
+    fn stranded(&self, viewer: Option<Submitter>, start: RowSlot) -> impl Iterator<Item = RowSlot> {
+        let Table { stranded, ending, census, .. } = &self.table;
+        let is_shown = move |slot: &RowSlot| census.owner(*slot).is_shown_to(viewer);
+        stranded.members_from(start).filter(|slot| !ending.contains(*slot)).filter(is_shown)
     }
 
     /// How many closes are held back.
@@ -497,7 +514,7 @@ impl Watcher {
         cx: &mut Context<'_>,
     ) {
         if cx.is_ready {
-            self.unapplied.run_slice(calls, reconciler, cx);
+            self.unapplied.run_slice(&self.table, calls, reconciler, cx);
             let Self { table, scan, changes, .. } = self;
             let parts = &mut Parts { table, scan, changes, calls, reconciler };
             self.waking.run_slice(parts, cx);

@@ -1,18 +1,22 @@
 //! Which of its parents an armed record still lacks.
 //!
 //! A saved parent that only its fee keeps out of the pool counts as pooled, as it does for a call. Fees rise just when
-//! a justice is needed, and that may be all that can pay for the parent of its fee coin. So a row also keeps the
-//! ancestors that were only pooled when it was armed.
+//! a justice is needed, and that may be all that can pay for the parent of its fee coin. So a row also
+//! [borrows](super::loans) the ancestors that were only pooled when it was armed.
 
-use ferro_chain::{Tx, Txid};
+use std::collections::BTreeSet;
+
+use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::Pool;
 use ferro_pool::blockers::Subject;
 
 use super::armed::{Armed, Arming};
+use super::table::Table;
 use crate::StorageError;
-use crate::ancestors::{family_among, pooled_tx};
+use crate::ancestors::{find_tx, parents, pooled_tx};
 use crate::catalog::State;
 use crate::context::Context;
+use crate::limits::MAX_TXS;
 use crate::reached::Reached;
 use crate::reconciler::Reconciler;
 use crate::status::{is_valid_and_unopposed, surely_spendable};
@@ -22,6 +26,8 @@ use crate::status::{is_valid_and_unopposed, surely_spendable};
 pub(crate) struct Parents {
     /// The saved ones that it can spend all the same, each followed by what it needs to enter a pool.
     kept_out: Vec<Vec<Tx>>,
+    /// Those of them that only the table has.
+    pub borrowed: Vec<Tx>,
     /// The rest.
     pub missing: Vec<Txid>,
     /// Whether a saved one has yet to be offered to the pool, which may have a rival of it.
@@ -29,26 +35,28 @@ pub(crate) struct Parents {
 }
 
 impl Parents {
-    pub fn of(
+    pub(super) fn of(
         (arming, armed): (&Arming, &Armed),
+        table: &Table,
         reconciler: &Reconciler,
         cx: &Context<'_>,
     ) -> Result<Self, StorageError> {
         let absent = arming.missing_parents(cx.pool, &*Reached::of(cx.chain));
         let mut parents = Self::among(absent, reconciler, cx)?;
-        let mut ancestors = if parents.missing.is_empty() { Vec::new() } else { armed.ancestors() };
-        let is_abandoned =
-            |txid| reconciler.records.named(txid, |it| it.abandons(armed.owner)).next().is_some();
-        ancestors.retain(|tx| {
-            cx.chain.confirmed_height(&tx.txid()).is_none() && !is_abandoned(tx.txid())
-        });
-        parents.missing.retain(|txid| {
-            let family = family_among(*txid, &ancestors);
-            let is_present =
-                !family.is_empty() && is_valid_and_unopposed(&family, true, cx.pool, cx.chain);
-            parents.kept_out.extend(is_present.then_some(family));
-            !is_present
-        });
+        for txid in armed
+            .loans
+            .iter()
+            .filter(|it| parents.missing.contains(it))
+            .copied()
+            .collect::<Vec<_>>()
+        {
+            let family = borrowed(txid, armed, table, reconciler, cx)?;
+            if !family.is_empty() && is_valid_and_unopposed(&family, true, cx.pool, cx.chain) {
+                parents.missing.retain(|it| *it != txid);
+                parents.borrowed.extend_from_slice(&family);
+                parents.kept_out.push(family);
+            }
+        }
         Ok(parents)
     }
 
@@ -84,6 +92,20 @@ impl Parents {
         self
     }
 
+    /// Whether a record would fire but for a parent that it did not await. If it awaited none and its channel
+    /// `is_closed`, another close has taken that parent's place.
+    pub fn strands(
+        &self,
+        (arming, armed): (&Arming, &Armed),
+        is_closed: bool,
+        chain: &dyn ChainView,
+    ) -> bool {
+        !self.missing.is_empty()
+            && self.missing.iter().all(|txid| !armed.awaited.contains(txid))
+            && !(is_closed && armed.awaited.is_empty())
+            && arming.lock(chain).is_none()
+    }
+
     /// One that is pooled or kept out.
     pub fn unconfirmed(&self, txid: &Txid, pool: &Pool) -> Option<Tx> {
         let mut kept_out = self.kept_out.iter().map(|family| &family[0]);
@@ -95,4 +117,31 @@ impl Parents {
         let mut holders = reconciler.records.catalog.candidates(Subject::Tx(*txid));
         self.missing.contains(txid) && !holders.any(|(_, entry)| entry.is_open())
     }
+}
+
+/// A parent that the table lends to a record, followed by its unconfirmed ancestors. Another record's loans may include
+/// what this one awaits, or its channel's close. Those are not its to send.
+fn borrowed(
+    txid: Txid,
+    armed: &Armed,
+    table: &Table,
+    Reconciler { records, .. }: &Reconciler,
+    cx: &Context<'_>,
+) -> Result<Vec<Tx>, StorageError> {
+    let (mut family, mut open, mut asked) = (Vec::new(), vec![txid], BTreeSet::new());
+    while let Some(txid) = open.pop().filter(|_| family.len() < MAX_TXS) {
+        if !asked.insert(txid)
+            || armed.awaited.contains(&txid)
+            || cx.chain.confirmed_height(&txid).is_some()
+            || records.named(txid, |it| it.abandons(armed.owner)).next().is_some()
+        {
+            continue;
+        }
+        let tx = table.lent((txid, armed.owner), &records.store)?;
+        let tx = tx.or_else(|| find_tx(&armed.ancestors, &txid));
+        let tx = tx.filter(|tx| tx.outpoints().all(|coin| Some(coin) != armed.funding));
+        open.extend(tx.iter().flat_map(parents));
+        family.extend(tx);
+    }
+    Ok(family)
 }

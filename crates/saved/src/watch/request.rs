@@ -23,8 +23,7 @@ pub struct WatchChange {
     pub(crate) caller: (Submitter, Option<Allowance>),
     /// For the tombstone that is next: where its channel's rows go on.
     pub(super) progress: RowSlot,
-    /// Whether its copies are from a member that did not [hold](super::holds) them.
-    pub(super) is_sound: bool,
+    pub(super) credit: Credit,
     /// What has become of copies so far.
     pub(super) outcome: ImportOutcome,
 }
@@ -37,6 +36,17 @@ pub(super) enum Source {
     Copy,
     /// The node ends rows that have done their job, or marks the states that it shows.
     Node,
+}
+
+/// Whether the closes among its copies are [held](super::holds).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Credit {
+    /// No: they are from a member that did not hold them.
+    Sound,
+    /// Unless they could fire here already.
+    Plain,
+    /// Even then, and each armed record counts as a close.
+    Disputed,
 }
 
 #[derive(Clone, Debug)]
@@ -148,7 +158,7 @@ impl WatchChange {
             batch: None,
             caller: Default::default(),
             progress,
-            is_sound: false,
+            credit: Credit::Plain,
             outcome: ImportOutcome::Known,
         }
     }

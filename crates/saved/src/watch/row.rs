@@ -8,6 +8,7 @@ use ferro_wire::{Reader, WireError, Writer};
 
 use super::armed::{Armed, Arming};
 use super::codec::{Codec, codec_of_fields};
+use super::lent::Lent;
 use super::slots::RowSlot;
 use crate::disk::sightings::Sightings;
 use crate::ladder::goal::Goal;
@@ -69,6 +70,7 @@ pub(super) struct Stamped(pub Item, pub Option<Timestamp>);
 pub(super) enum Item {
     Watch(OutPoint, Submitter),
     Armed(Box<Armed>),
+    Lent(Box<Lent>),
     /// It ends those of its owner's rows that it covers, if they have no later stamp, however they may come back.
     Tombstone(Removal, Submitter),
     /// The member whose store's id has this hash has [handed over](super::adoption) all its own rows.
@@ -128,6 +130,7 @@ pub(super) struct Shown {
 pub(super) enum RowId {
     Watch(OutPoint, Submitter),
     Armed(Txid),
+    Lent(Txid, Submitter),
     Tombstone(Removal, Submitter),
     HandOver(Txid),
     Hold,
@@ -235,6 +238,19 @@ impl Item {
         if let Self::Armed(armed) = self { Some(armed) } else { None }
     }
 
+    pub fn lent(&self) -> Option<&Lent> {
+        if let Self::Lent(lent) = self { Some(lent) } else { None }
+    }
+
+    /// The transactions that it [borrows](super::loans).
+    pub fn loans(&self) -> &[Txid] {
+        match self {
+            Self::Armed(armed) => &armed.loans,
+            Self::Lent(lent) => &lent.loans,
+            _ => &[],
+        }
+    }
+
     /// The key of its slot, and the sequence that it has or that it marks.
     pub fn claim(&self) -> Option<(Txid, u64)> {
         match self {
@@ -250,6 +266,7 @@ impl Item {
         match self {
             Self::Watch(_, owner) | Self::Tombstone(_, owner) => *owner,
             Self::Armed(armed) => armed.owner,
+            Self::Lent(lent) => lent.owner,
             Self::HandOver(_) | Self::Hold(_) => Submitter::WALLET,
         }
     }
@@ -258,6 +275,7 @@ impl Item {
         match self {
             Self::Watch(_, owner) | Self::Tombstone(_, owner) => *owner = new,
             Self::Armed(armed) => armed.owner = new,
+            Self::Lent(lent) => lent.owner = new,
             Self::HandOver(_) | Self::Hold(_) => {}
         }
     }
@@ -274,6 +292,7 @@ impl Item {
         match self {
             Self::Watch(outpoint, owner) => RowId::Watch(*outpoint, *owner),
             Self::Armed(armed) => RowId::Armed(armed.id()),
+            Self::Lent(lent) => RowId::Lent(lent.tx.txid(), lent.owner),
             Self::Tombstone(Removal::Claims(key, _), owner) => {
                 RowId::Tombstone(Removal::Claims(*key, 0), *owner)
             }
@@ -288,6 +307,7 @@ impl Item {
         let only = match self {
             Self::Watch(outpoint, _) => Some(Subject::Coin(*outpoint)),
             Self::Armed(_) => self.claim().map(|(key, _)| Subject::Tx(key)),
+            Self::Lent(lent) => Some(Subject::Tx(lent.tx.txid())),
             Self::Tombstone(removal, _) => Some(removal.subject()),
             Self::HandOver(store) => Some(Subject::Tx(*store)),
             // No block or pool brings that.
@@ -380,6 +400,11 @@ impl Item {
             | self.owner().account().map_or(0, |_| HAS_ACCOUNT);
         match self {
             Self::Watch(outpoint, _) => outpoint.write(bytes.u8(flag)),
+            Self::Armed(armed) if armed.is_suspect || !armed.loans.is_empty() => {
+                let bytes = armed.write(bytes.u8(flag | 11).u8(armed.goal as u8));
+                armed.loans.write(bytes.flag(armed.is_suspect))
+            }
+            Self::Lent(lent) => lent.write(bytes.u8(flag | 12)),
             Self::Armed(armed) if armed.goal == Goal::Rung => armed.write(bytes.u8(flag | 2)),
             Self::Armed(armed) => armed.write(bytes.u8(flag | 7).u8(armed.goal as u8)),
             Self::Tombstone(Removal::Watch(outpoint), _) => outpoint.write(bytes.u8(flag | 3)),
@@ -416,14 +441,18 @@ impl Codec for Stamped {
             4 => Item::Tombstone(Removal::Armed(Codec::read(reader)?), owner),
             5 => Item::Tombstone(Removal::Channel(Codec::read(reader)?), owner),
             6 => Item::HandOver(Codec::read(reader)?),
-            7 => {
+            number @ (7 | 11) => {
                 let (goal, mut armed) = (Goal::read(reader)?, Box::new(Armed::read(reader)?));
                 armed.goal = goal;
+                if number == 11 {
+                    (armed.is_suspect, armed.loans) = Codec::read(reader)?;
+                }
                 Item::Armed(armed)
             }
             8 => Item::Tombstone(Removal::Claims(reader.txid()?, reader.u64()?), owner),
             9 => Item::Hold(Codec::read(reader)?),
             10 => Item::Tombstone(Removal::Copies(reader.txid()?, reader.u64()?), owner),
+            12 => Item::Lent(Box::new(Codec::read(reader)?)),
             _ => return Err(WireError::Invalid("kind of row")),
         };
         if kind & HAS_ACCOUNT != 0 {

@@ -42,6 +42,10 @@ impl RowSlotSet {
         self.first_word = self.first_word.min(word);
     }
 
+    pub fn set(&mut self, slot: RowSlot, is_member: bool) {
+        if is_member { self.insert(slot) } else { self.remove(slot) }
+    }
+
     pub fn remove(&mut self, slot: RowSlot) {
         if self.contains(slot) {
             let (word, bit) = place(slot);

@@ -9,6 +9,7 @@ use ferro_wire::WireError;
 use super::armed::{Armed, Lock};
 use super::census::Census;
 use super::codec::Codec;
+use super::lent::Borrowers;
 use super::row::{BlockId, Finding, Head, Hold, Item, Key, Mark, Own, Removal, Row, Shown, Size};
 use super::slots::{RowSlot, RowSlotSet};
 use super::tombstones::TombstonesByAge;
@@ -49,6 +50,11 @@ pub(super) struct Table {
     /// Those that are [closes](super::holds), and the ones among them that the last check found held.
     pub closes: RowSlotSet,
     pub held: RowSlotSet,
+    /// Those whose time has come, and that lack only a parent which they did not await.
+    pub stranded: RowSlotSet,
+    /// The slots that hold [ancestors](super::loans).
+    pub lent: RowSlotSet,
+    pub borrowers: Borrowers,
     /// A member may have some of its own beside its group's.
     pub holds: BTreeMap<RowSlot, Hold>,
     /// The serial up to which this node doubts its closes, until a hold says so.
@@ -79,7 +85,8 @@ pub(super) struct Table {
     listening: BTreeSet<u64>,
     /// Those that have fired in this run.
     pub fired: RowSlotSet,
-    /// Those, the ones that later calls have ended, and the ones whose fundings have been spent for long enough.
+    /// Those, the ones that later calls have ended, and the ones whose fundings have been spent for long enough. And the
+    /// ancestors that may no longer be needed.
     pub ending: RowSlotSet,
     /// What the next start may rely on.
     pub mark: Option<Mark>,
@@ -123,6 +130,9 @@ impl Table {
             claimants: RowSlotSet::default(),
             closes: RowSlotSet::default(),
             held: RowSlotSet::default(),
+            stranded: RowSlotSet::default(),
+            lent: RowSlotSet::default(),
+            borrowers: Borrowers::default(),
             holds: BTreeMap::new(),
             unwritten_doubt: None,
             doubts_own: false,
@@ -262,7 +272,7 @@ impl Table {
         words.map(|word| RowSlot(*word as u32)).collect()
     }
 
-    fn find_among(
+    pub fn find_among(
         &self,
         slots: &RowSlotSet,
         subject: Subject,
@@ -350,6 +360,10 @@ impl Table {
             Item::Tombstone(Removal::Channel(funding), _) => self.just_disarmed.push(funding),
             Item::Tombstone(Removal::Claims(key, _), _) => self.just_claimed.push(key),
             Item::Hold(_) => self.doubt_closes(),
+            Item::Lent(_) if row.is_copy => self
+                .stranded
+                .members_from(RowSlot(0))
+                .for_each(|it| self.unchecked_armed.insert(it)),
             _ => {}
         }
         if let Some(funding) = self.add(slot, row) {
@@ -377,7 +391,9 @@ impl Table {
         self.census.count(slot, &row.item, false);
         let Self { watches, tombstones, listeners, claimants, .. } = self;
         [watches, tombstones, listeners, claimants].into_iter().for_each(|set| set.remove(slot));
-        [&mut self.closes, &mut self.held].into_iter().for_each(|set| set.remove(slot));
+        let Self { closes, held, stranded, lent, .. } = self;
+        [closes, held, stranded, lent].into_iter().for_each(|set| set.remove(slot));
+        self.count_loans(&row.item, false);
         self.holds.remove(&slot);
         let Self { slots, armed, unchecked, unchecked_armed, woken, fired, ending, .. } = self;
         [slots, armed, unchecked, unchecked_armed, woken, fired, ending]
@@ -460,6 +476,7 @@ impl Table {
     fn add(&mut self, slot: RowSlot, row: &Row) -> Option<OutPoint> {
         self.slots.insert(slot);
         self.census.count(slot, &row.item, true);
+        self.count_loans(&row.item, true);
         self.head.last_serial = self.head.last_serial.max(row.serial);
         match &row.item {
             Item::Watch(..) => self.watches.insert(slot),
@@ -478,6 +495,9 @@ impl Table {
             Item::Tombstone(..) => {
                 self.tombstones.insert(slot);
                 self.tombstones_by_age.count(slot, row, true);
+            }
+            Item::Lent(_) => {
+                [&mut self.lent, &mut self.ending].into_iter().for_each(|it| it.insert(slot))
             }
             Item::Hold(hold) => _ = self.holds.insert(slot, *hold),
             Item::HandOver(_) => {}

@@ -12,8 +12,9 @@ use super::codec::Codec;
 use super::deadline::count_start;
 use super::entry::Entry;
 use super::parents::Parents;
-use super::row::Row;
+use super::row::{Item, Row};
 use super::slots::RowSlot;
+use super::table::Table;
 use crate::calls::Calls;
 use crate::calls::firing::Standing;
 use crate::context::Context;
@@ -41,6 +42,7 @@ impl Unapplied {
 
     pub fn run_slice(
         &mut self,
+        table: &Table,
         calls: &mut Calls,
         reconciler: &mut Reconciler,
         cx: &mut Context<'_>,
@@ -59,7 +61,7 @@ impl Unapplied {
         let next = slots.next().map(|slot| (slot, cx.clock.now));
         self.round = next.unwrap_or((RowSlot::default(), cx.clock.now + PERIOD));
         for slot in due {
-            if fire_if_due(&rows[&slot], calls, reconciler, cx)
+            if fire_if_due(&rows[&slot], table, calls, reconciler, cx)
                 .is_some_and(|it| it != Standing::Needed)
             {
                 rows.remove(&slot);
@@ -78,20 +80,33 @@ fn armed_rows(log: &dyn Log) -> BTreeMap<RowSlot, Row> {
             .armed()
             .is_some_and(|it| it.memo.claim.is_none() && !(row.is_copy && it.is_close()))
     };
-    let armed = |(slot, row): (_, Option<Row>)| Some((slot, row.filter(may_fire)?));
-    last.into_iter().filter_map(armed).collect()
+    let lent = Vec::from_iter(last.values().flatten().filter_map(|row| row.item.lent()));
+    let with_ancestors = |mut row: Row| {
+        if let Item::Armed(armed) = &mut row.item
+            && !armed.loans.is_empty()
+        {
+            let own = lent.iter().filter(|it| it.owner == armed.owner);
+            armed.ancestors = own.map(|it| it.tx.clone()).collect();
+        }
+        row
+    };
+    let armed = |(slot, row): (&RowSlot, &Option<Row>)| {
+        Some((*slot, with_ancestors(row.clone().filter(may_fire)?)))
+    };
+    last.iter().filter_map(armed).collect()
 }
 
 /// If its time has come, returns how it stood before.
 fn fire_if_due(
     row: &Row,
+    table: &Table,
     calls: &mut Calls,
     reconciler: &mut Reconciler,
     cx: &mut Context<'_>,
 ) -> Option<Standing> {
     let armed = row.item.armed()?;
     let arming = armed.open().ok()?;
-    let parents = Parents::of((&arming, armed), reconciler, cx).ok()?.tried(cx);
+    let parents = Parents::of((&arming, armed), table, reconciler, cx).ok()?.tried(cx);
     if !parents.missing.is_empty()
         || parents.is_unjudged
         || arming.lock(&*Reached::of(cx.chain)).is_some()
@@ -101,6 +116,7 @@ fn fire_if_due(
     let start = armed.blocks().map(|_| count_start((&arming, armed), &parents, cx));
     let mut fired = row.fired(armed, arming, row.judged_at + 1);
     fired.fuse.start = start.unwrap_or_default();
+    fired.twins.extend(parents.borrowed);
     let standing = fired.standing(reconciler, cx).ok()?;
     if standing == Standing::Needed {
         calls.fire(fired, reconciler, cx);

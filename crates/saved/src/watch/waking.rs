@@ -79,6 +79,7 @@ impl Waking {
         chain: &dyn ChainView,
     ) {
         self.alarms.ring(chain.tip(), is_reorganization, table);
+        table.review_lent();
     }
 
     pub fn poll_timeout(&self, table: &Table) -> Moment {
@@ -140,12 +141,18 @@ impl Waking {
     fn end_of(&self, slot: RowSlot, parts: &mut Parts<'_>, cx: &Context<'_>) -> Option<Step> {
         let Parts { table, scan, reconciler, .. } = parts;
         let row = scan.row(slot, &reconciler.records.store)?;
+        if table.must_lend(&row, cx.clock, cx.chain) {
+            table.ending.remove(slot);
+            return None;
+        } else if table.lent.contains(slot) {
+            return Some(Step::End { slot, serial: row.serial, ending: None });
+        }
         let (armed, arming) = row.item.armed().and_then(|it| Some((it, it.open().ok()?)))?;
         let is_buried = noted_block(slot, &row, &reconciler.records.store)
             .filter(|block| block.height > 0 && block.is_in(cx.chain))
             .is_some_and(|block| self.buried_at(block) <= cx.agreed_height)
             && (is_held((slot, &row), &arming, table, cx)
-                || !Parents::of((&arming, armed), reconciler, cx).ok()?.missing.is_empty());
+                || !Parents::of((&arming, armed), table, reconciler, cx).ok()?.missing.is_empty());
         let fired = row.fired(armed, arming, table.index_of(slot, &row));
         let ending = match fired.standing(reconciler, cx).ok()? {
             _ if is_buried => Some(Ending::Buried),
@@ -196,12 +203,14 @@ impl Waking {
         }
         self.mark_if_public((slot, &row), &arming, parts, cx)?;
         let mut fired = row.fired(armed, arming.clone(), parts.table.index_of(slot, &row));
-        let parents = Parents::of((&arming, armed), parts.reconciler, cx)?.tried(cx);
+        let parents = Parents::of((&arming, armed), parts.table, parts.reconciler, cx)?.tried(cx);
         // Nothing would tell when only its fee begins to keep a saved parent out.
         let is_awaiting = is_awaiting
             && armed.awaited.iter().any(|txid| parents.has_no_trace_of(txid, parts.reconciler));
         let is_held = is_held((slot, &row), &arming, parts.table, cx);
-        self.review_funding((slot, &row), (is_held, !parents.missing.is_empty()), parts, cx);
+        let is_closed =
+            self.review_funding((slot, &row), (is_held, !parents.missing.is_empty()), parts, cx);
+        parts.table.stranded.set(slot, parents.strands((&arming, armed), is_closed, chain));
         // The index does not know a parent that was there at the arming, so no block would tell of its return.
         let lock = match parents.missing.is_empty() {
             true => arming.lock(chain),
@@ -223,6 +232,7 @@ impl Waking {
                 if armed.blocks().is_some() {
                     fired.fuse.start = count_start((&arming, armed), &parents, cx);
                 }
+                fired.twins.extend(parents.borrowed);
                 parts.calls.fire(fired, parts.reconciler, cx);
                 parts.table.ending.insert(slot);
                 parts.table.fired.insert(slot);
@@ -289,23 +299,21 @@ impl Waking {
         Ok(())
     }
 
-    /// Notes whether a row's funding is spent, and reports it if it is held.
+    /// Notes whether a row's funding is spent, and returns that. It reports the row if it is held.
     fn review_funding(
         &mut self,
         (slot, row): (RowSlot, &Row),
         (is_held, lacks_parent): (bool, bool),
         parts: &mut Parts<'_>,
         cx: &Context<'_>,
-    ) {
+    ) -> bool {
         let is_closed = (is_held || lacks_parent) && self.follow_funding((slot, row), parts, cx);
         // Nothing is at risk once another spend of the funding has confirmed.
-        match is_held && !is_closed {
-            true => parts.table.held.insert(slot),
-            false => parts.table.held.remove(slot),
-        }
+        parts.table.held.set(slot, is_held && !is_closed);
         if !is_closed {
             note((slot, row), BlockId::at(0, cx.chain), &mut parts.reconciler.records.store);
         }
+        is_closed
     }
 
     /// Sees to the end of a row that lacks a parent or is held, if its funding is spent. Returns whether that is.

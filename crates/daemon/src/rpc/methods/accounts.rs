@@ -14,7 +14,7 @@ pub(super) const METHODS: &[Method] = &[Method {
     about: "Gives each account's totals, or only the caller's.",
     params: &[],
     result: "`{accounts: [{id, name, open, settled, armed, watched, open_bytes, armed_bytes, \
-             unpaid_bytes, unpaid_armed_bytes, ended_bytes, tombstones, fees_sat, quota_bytes, \
+             unpaid_bytes, unpaid_armed_bytes, ancestor_bytes, ended_bytes, tombstones, fees_sat, quota_bytes, \
              armed_quota_bytes, max_watched}]}`. `fees_sat` is what its confirmed records have paid, \
              for as long as those are kept. The unpaid bytes are what its settled records take beyond \
              four for each of those sats, and the second figure includes its slots. The name and the \
@@ -53,6 +53,7 @@ fn totals((owner, usage): (Submitter, Usage)) -> Totals {
         fees_sat,
         unpaid_bytes: usage.unpaid_bytes,
         unpaid_armed_bytes: usage.unpaid_armed_bytes,
+        ancestor_bytes: usage.ancestor_bytes,
         ended_bytes: usage.ended_bytes,
         tombstones: usage.tombstones,
         ..Totals::default()

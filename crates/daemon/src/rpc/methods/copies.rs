@@ -57,7 +57,7 @@ pub(super) const METHODS: &[Method] = &[
         result: "`{packages: [{id, stamp, account?, kind, state, feerate, ladder?: {rung, rungs, \
                  deadline_height, goal}, txids?, children?, record?, ancestors?, outpoints?}], next?, \
                  total, unreadable?, store?: {id, position, complete, runs?, members?, stamp}}`. `id` is the same on every \
-                 node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `watches` or \
+                 node. `kind` is `payment`, `package`, `ladder`, `abandonment`, `ancestor`, `watches` or \
                  `removals`. \
                  `state` is as in `getpackagestatus`, or `abandoned` or `superseded`. `feerate` is \
                  in sat/vB. `total` counts this page and those after it. `unreadable` has an error \
@@ -382,11 +382,12 @@ impl Page {
     }
 
     fn add_watches(&mut self, place: usize, export: WatchExport, is_brief: bool) {
-        let WatchExport { outpoints, armed, bytes } = export;
+        let WatchExport { outpoints, armed, is_ancestor, bytes } = export;
         self.bytes += bytes.len();
         let rows = Entry { id: format!("{place:016x}"), ..Entry::default() };
         let entry = match armed {
             Some((armed, stamp)) => Entry::armed(&armed, stamp),
+            None if is_ancestor => Entry { kind: "ancestor", state: "kept", ..rows },
             None if outpoints == 0 => Entry { kind: "removals", state: "removed", ..rows },
             None => Entry { kind: "watches", state: "watched", outpoints: Some(outpoints), ..rows },
         };

@@ -30,7 +30,7 @@ pub(super) const DEADLINE_HEIGHT: Param = Param::optional(
 pub(super) const METHODS: &[Method] = &[Method {
     name: "listatrisk",
     about: "Lists the records that would not make the next block or have missed their deadlines, \
-            nearest deadline first. Then it lists the armed ones that are held back or cannot pay the going price. \
+            nearest deadline first. Then it lists the armed ones that are held back, have lost a parent or cannot pay the going price. \
             A `sendrawtransaction` counts only with a label or a deadline.",
     params: &[
         Param::optional("after", Kind::Text, "none", "the `next` of the page before"),

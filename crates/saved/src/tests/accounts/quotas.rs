@@ -296,3 +296,18 @@ fn only_a_state_that_replaces_another_may_use_a_full_disks_reserve() {
         rig.settle();
     }
 }
+
+#[test]
+fn the_ancestors_of_armings_take_one_more_quota_at_most_and_none_of_anothers() {
+    for mut rig in lone_and_leader() {
+        for (index, account) in (10..50).map(|it| (it, if it < 49 { MALLORY } else { ALICE })) {
+            let parent = spend(&[coin(index)], 60_000).witness_pad(50_000).build();
+            assert!(rig.relay(&[&parent]));
+            let txs = vec![spend(&[Utxo::of(&parent, 0)], 1_000).lock_time(500).build()];
+            rig.arm_as(by(account), Arming { txs, ..sleeper(0, 0, 0) }).unwrap();
+        }
+        rig.assert_stores_at_most(2);
+        assert!(rig.usage_of(MALLORY).ancestor_bytes <= QUOTA_BYTES);
+        assert!(rig.usage_of(ALICE).ancestor_bytes > 50_000);
+    }
+}

@@ -13,10 +13,14 @@ pub(super) fn unnamed(tx: &Tx) -> Arming {
 
 impl Rig {
     pub(super) fn arm_state(&mut self, arming: Arming, sequence: u64) {
+        self.change(self.arming_in(arming, Some(("channel", sequence))));
+    }
+
+    pub(super) fn arming_in(&self, arming: Arming, slot: Option<(&str, u64)>) -> WatchChange {
         let mut armed = arming.vet(&self.pool, &self.chain).unwrap().unwrap();
-        let claim = Some(Claim { slot: "channel".parse().unwrap(), sequence });
+        let claim = slot.map(|(slot, sequence)| Claim { slot: slot.parse().unwrap(), sequence });
         armed.annotate(Memo { claim, ..Memo::default() });
-        self.change(WatchChange::arm(armed));
+        WatchChange::arm(armed)
     }
 
     fn lose_armed_rows(&mut self) {

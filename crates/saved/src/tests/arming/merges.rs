@@ -1,5 +1,7 @@
 //! Stores take calls apart, under any clocks, and are merged as `ferro packages restore` does that.
 
+mod channels;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::SmallRng;
@@ -123,6 +125,7 @@ impl Side {
         let ours = (history(&own.lines), &own.knowledge);
         let plan = Merge::new(ours, (theirs, &backup.knowledge), false).plan();
         println!("store {} takes store {}: {plan:?}", self.id[0], backup.id[0]);
+        self.rig.restore(&Vec::from_iter(own.lines.iter().filter_map(|bytes| plan.amend(bytes))));
         let lines = backup.lines.iter().filter_map(|bytes| Some(plan.apply(bytes)?.into_owned()));
         self.rig.restore(&Vec::from_iter(lines));
         for (run, stamp) in backup.knowledge.notes(plan.overlap) {

@@ -6,6 +6,7 @@ mod forks;
 mod former;
 mod holds;
 mod leaving;
+mod loans;
 mod losses;
 mod merges;
 mod model;
