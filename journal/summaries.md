@@ -24,7 +24,7 @@ All but the chosen ones were only reasoned.
 | How many? | Three of four | Three of three | If one answer in twenty is late, one payment in seven would ask all builders, against one in seventy. |
 | What follows a denial, or silence? | All builders are asked, and retries wait 1.5 s more, but never past 4.5 s | A retry at once | That shows the payment to every outbound peer, and hurries gossip. One hostile witness could bring it about. |
 | Who watches for a later loss? | The entry and the witnesses. A builder whose heartbeats show a restart or a higher floor is asked, and all are after ten minutes. | A watch at each fellow | That is the state and the renewals that were to go. |
-| What does a status show? | Only signed receipts. The first waits up to 1.5 s for them, and the node then gets all for ten minutes. | Counting the summary | A liar could then show a wallet forty holders. |
+| What does a status show? | Only signed receipts. The first waits up to 1.5 s for them, and the node then gets all for 15 s. That was ten minutes, until a review found that one stock-taking would turn summaries off at most relays. | Counting the summary | A liar could then show a wallet forty holders. |
 | What is summed up? | Only what has just added to the entry's pool | Replays too | A batch leaves no watch, so each of forty builders would pass a replay on once. |
 
 **What rests on luck.** With ten hostile builders that all lie, a hostile entry's four witnesses are all its friends once in 650 times. If the carrier is hostile too and drops the honest denial, three of four are once in 30 times. An entry can also give a payment to most builders and name all. Such a payment is left to gossip: the source's neighbours find it by their audits, and builders offer each other all that they pool.
@@ -35,7 +35,7 @@ All but the chosen ones were only reasoned.
 
 ## What it costs
 
-- A payment's first status at a node takes up to 1.5 s.
+- A payment's first status takes up to 1.5 s.
 - A client that opens a stream gets the `delivered` of earlier payments then, and not from the log.
 - A gateway always has a stream open, so a group's payments get every receipt. So do a builder's own.
 - Retries, small networks and older nodes still need the old way, so little could be deleted.

@@ -26,8 +26,8 @@ use crate::parcel::{Parcel, Summary};
 const WITNESSES: (usize, u32) = (4, 3);
 /// A payment that has waited this long for a block has every builder watch over it.
 const BELIEVED_FOR: Duration = Duration::from_secs(600);
-/// A wallet that has looked at one payment's receipts will probably look at the next one's.
-const WATCHED_FOR: Duration = Duration::from_secs(600);
+/// For how long payments get all their receipts: after a status, since more may follow, and after a listener's word.
+const WATCHED_FOR: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
 
 #[derive(Default)]
 pub(crate) struct Summaries {
@@ -48,8 +48,9 @@ impl Summaries {
 
 impl Sender {
     /// Has every payment get all its receipts for a while, the open ones too.
-    pub fn watch(&mut self, now: Moment) {
-        if std::mem::replace(&mut self.summaries.watched_until, now + WATCHED_FOR) <= now {
+    pub fn watch(&mut self, is_listener: bool, now: Moment) {
+        let until = self.summaries.watched_until.max(now + WATCHED_FOR[usize::from(is_listener)]);
+        if std::mem::replace(&mut self.summaries.watched_until, until) <= now {
             (self.summaries.watched_since, self.timers.whole_round_at) = (now, now);
             self.hurry_round();
         }
@@ -58,7 +59,7 @@ impl Sender {
     /// A wallet asks for a parcel's receipts. Returns until when it should wait for those that are being gathered.
     pub fn want_receipts(&mut self, id: ParcelId, now: Moment) -> Option<Moment> {
         let summed_up = self.parcels.get(&id).filter(|parcel| !parcel.is_urgent)?.summed_up();
-        self.watch(now);
+        self.watch(false, now);
         if summed_up != 0 {
             // If a round has brought most answers, the rest must not cost each of many calls a wait of its own.
             let is_new = is_most(summed_up, self.builders.others);
