@@ -86,9 +86,9 @@ pub(super) fn is_of_a_contract(txs: &[Tx]) -> bool {
     txs.iter().any(|tx| tx.version() == 3 || tx.inputs().any(is_by_script))
 }
 
-/// Whether builders give a parcel unasked to a fellow that is short, or has been absent.
+/// Whether builders give a package unasked to a fellow that is short.
 pub fn is_kept_for_fellows(txs: &[Tx]) -> bool {
-    is_of_a_contract(txs) && parcel_cost_bytes(txs.iter()) <= LARGE_BYTES
+    parcel_cost_bytes(txs.iter()) <= LARGE_BYTES
 }
 
 /// Asks whether a parcel's transactions are held. If they are too many to name, the childless go first, since whoever

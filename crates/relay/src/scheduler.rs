@@ -19,6 +19,9 @@ const SOURCES_LEAD: Duration = Duration::from_millis(1);
 const CATCHING_UP: u64 = 80;
 /// The weight of rescues at a node that has only just the time for a herd.
 const HERD: u64 = 1_000;
+/// A short builder is passed no payments, so their weight goes to the gossip that brings them, and to answering couriers. With
+/// more, rescues would have under half of its time.
+const PULLING: [u64; 2] = [48, 24];
 /// The most that one input adds to a backlog's age, so that a pause of the machine does not pass for one.
 const LONGEST_INPUT: Duration = Duration::from_millis(100);
 
@@ -75,6 +78,8 @@ pub struct Scheduler {
     sources: [Shares<{ Source::ALL.len() }>; Work::ALL.len()],
     /// The class by which the node is catching up, if it is, or that of a herd.
     pub favoured: Option<Work>,
+    /// Whether the node is a builder that is short.
+    pub is_pulling: bool,
     /// The classes that waited at the last choice.
     waiting: [bool; Work::ALL.len()],
     backlogs: (Backlogs, Moment),
@@ -143,9 +148,11 @@ impl Scheduler {
     pub fn charge(&mut self, (work, source): Turn, took: Duration) {
         let took = nanos(took);
         let weight = match work {
-            _ if self.favoured != Some(work) => work.weight(),
-            Work::Rescues => HERD,
-            _ => CATCHING_UP,
+            Work::Rescues if self.favoured == Some(work) => HERD,
+            _ if self.favoured == Some(work) => CATCHING_UP,
+            Work::Fresh if self.is_pulling => PULLING[0],
+            Work::Repair if self.is_pulling => PULLING[1],
+            _ => work.weight(),
         };
         self.classes.spend(work as usize, took.div_ceil(weight));
         self.sources[work as usize].spend(source as usize, took);
@@ -200,6 +207,18 @@ mod tests {
         let mut turns = [0; Work::ALL.len()];
         (0..70_000).for_each(|_| turns[take_turn(&mut scheduler, |_| true).0 as usize] += 1);
         assert!(turns[0] > 60_000 && turns.iter().all(|count| *count > 100), "{turns:?}");
+    }
+
+    #[test]
+    fn a_builder_that_pulls_has_a_quarter_of_its_time_for_that_and_half_for_rescues() {
+        let mut scheduler = Scheduler { is_pulling: true, ..Scheduler::default() };
+        let busy = [Work::Rescues, Work::Fresh, Work::Repair, Work::Strangers];
+        let mut turns = [0; Work::ALL.len()];
+        (0..10_000).for_each(|_| {
+            turns[take_turn(&mut scheduler, |it| busy.contains(&it.0)).0 as usize] += 1
+        });
+        let [rescues, fresh, repair, _] = busy.map(|work| turns[work as usize]);
+        assert!(rescues > 5_000 && fresh > 2_500 && repair > 1_250, "{turns:?}");
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! What a builder's transport has seen of its network: what it has sent, and where the kernel has seen packets lost.
+//! What a builder's transport has seen of its network: what has come and gone, and where the kernel has seen packets lost.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,7 +10,8 @@ use ferro_wire::{ErrandBytes, LinkId};
 pub struct Reading {
     /// The links between builders that have lost packets since the last reading.
     pub lossy: BTreeSet<LinkId>,
-    /// All that it has sent since the start.
+    /// All that it has received and sent since the start.
+    pub received: ErrandBytes,
     pub sent: ErrandBytes,
 }
 
@@ -25,7 +26,7 @@ impl Gauges {
 
     pub(crate) fn take(&self) -> Reading {
         let mut reading = self.lock();
-        Reading { lossy: std::mem::take(&mut reading.lossy), sent: reading.sent }
+        Reading { lossy: std::mem::take(&mut reading.lossy), ..*reading }
     }
 }
 

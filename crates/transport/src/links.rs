@@ -180,7 +180,8 @@ impl Links {
     /// The same for all that the transport has yet to serve, on either thread. Reading can be slower than the rest, and
     /// payments then wait in the sockets. Ask [`waiting`](Self::waiting) first.
     pub fn unserved(&self) -> [bool; Work::ALL.len()] {
-        let classes = self.unserved.with(Class::Passed, self.unserved.has(Class::ReadAhead));
+        let is_unread = self.unserved.has(Class::Chosen) || self.unserved.has(Class::ReadAhead);
+        let classes = self.unserved.with(Class::Passed, is_unread);
         Work::ALL.map(|work| !classes.only(work).is_empty())
     }
 

@@ -55,8 +55,10 @@ impl Features {
     pub const HERDS: Self = Self(2);
     /// One builder may [sum up](crate::carry::Finding::Summary) the others' answers about a payment.
     pub const SUMMARIES: Self = Self(4);
+    /// Builders give their rescues to one that [is short](crate::heartbeat::BuilderStatus::is_short).
+    pub const GIVING: Self = Self(8);
     /// All that this program has.
-    pub const ALL: Self = Self(Self::FEED.0 | Self::HERDS.0 | Self::SUMMARIES.0);
+    pub const ALL: Self = Self(Self::FEED.0 | Self::HERDS.0 | Self::SUMMARIES.0 | Self::GIVING.0);
 
     /// Whether all of `other` are among these.
     pub fn contains(self, other: Self) -> bool {

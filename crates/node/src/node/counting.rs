@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ferro_wire::{Errand, ErrandBytes, Message};
+use ferro_wire::{ErrandBytes, Message};
 
 use super::Node;
 
@@ -24,15 +24,12 @@ impl Node {
         self.beacon.is_some().then_some(&self.counts.bytes)
     }
 
-    /// Takes all that a builder has sent since its start. The driver counts that, since it encodes each message anyway.
-    pub fn set_sent_bytes(&mut self, sent: ErrandBytes) {
-        self.counts.bytes[1] = sent;
+    /// Takes all that a builder has received and sent since its start. The driver counts that, since it has the frames.
+    pub fn set_bytes(&mut self, bytes: [ErrandBytes; 2]) {
+        self.counts.bytes = bytes;
     }
 
     pub(super) fn count_message(&mut self, message: &Message) {
-        if self.beacon.is_some() {
-            self.counts.bytes[0].add(Errand::of(message), message.compact_len());
-        }
         let kind = match message {
             Message::Peer(_) => "peer",
             Message::Gossip(_) => "gossip",

@@ -35,11 +35,11 @@ const FED_TICKS: usize = 3;
 /// Among so many builders, in heavy traffic, each is told one in so many turns' worth by each other. It has nearly all
 /// of that from delivery, and still hears of the rest from ten of them.
 const FELLOWS_TOLD: (usize, u64) = (24, 4);
-/// A builder that is shedding tells each link one turn's worth in so many.
+/// A builder that is shedding tells each relay one turn's worth in so many, and each fellow too if it lacks room.
 const NARROW_TOLD: u64 = 16;
 /// A fellow that begins to rely on us is told what it was spared in this time, since others may have stopped already.
 const HANDOVER: Duration = Duration::from_secs(1);
-/// A shedding one tells relays that its floor is this, which nothing pays.
+/// A narrow one tells relays that its floor is this, which nothing pays.
 const MUTING_SAT_PER_KVB: u64 = 1 << 48;
 /// By this long after a block, nearly all neighbours have it too.
 const TIP_SPREADS: Duration = Duration::from_secs(2);
@@ -284,10 +284,11 @@ impl Announcer {
                     Reliance::Wholly => _ = link.tell(*id, self.listed, common, cx),
                     Reliance::NotAtAll => link.told = self.listed,
                 }
-                let one_in = match cx.strain.is_shedding {
-                    true => NARROW_TOLD,
-                    false if is_thinned && common.neighbours[id].peer.is_builder => FELLOWS_TOLD.1,
-                    false => 1,
+                let one_in = match common.neighbours[id].peer.is_builder {
+                    _ if cx.strain.narrow_bytes.is_some() => NARROW_TOLD,
+                    false if cx.strain.is_shedding => NARROW_TOLD,
+                    true if is_thinned => FELLOWS_TOLD.1,
+                    _ => 1,
                 };
                 if one_in > 1 && self.turns > 0 {
                     link.passes = (link.passes + 1) % one_in;
@@ -323,8 +324,8 @@ impl Announcer {
         let price = is_crowded.then(|| cx.pool.price_when_full()).flatten();
         let sat_per_kvb = sat_per_kvb(price.unwrap_or(cx.pool.floor()));
         for (link, Link { told_floor_sat_per_kvb: told, .. }) in &mut self.links {
-            // Relays would only name once more what a shedding builder's fellows do.
-            let is_muted = cx.strain.is_shedding
+            // Relays would only name once more what a narrow builder's fellows do.
+            let is_muted = cx.strain.narrow_bytes.is_some()
                 && common.neighbours.get(link).is_some_and(|it| !it.peer.is_builder);
             let sat_per_kvb = if is_muted { MUTING_SAT_PER_KVB } else { sat_per_kvb };
             // A full pool's floor creeps up with every eviction, which is not worth a message each.

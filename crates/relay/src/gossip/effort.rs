@@ -57,7 +57,7 @@ impl Effort {
         Self { asking: allowance(ASKING), answering: allowance(ANSWERING), fed_until: now }
     }
 
-    /// Decides whether a relay spares itself. A builder never does.
+    /// Decides whether the node spares itself. A builder does so only while it sheds for lack of time.
     pub(super) fn review(&mut self, condition: Condition, now: Moment) {
         if condition.has_upstream {
             self.fed_until = now + UNFED_FOR;

@@ -294,8 +294,10 @@ impl Fetcher<'_, '_> {
     fn question(&mut self, want: Want) -> Option<Want> {
         let offered @ (id, salt) = (want.offer.id, self.neighbour.salt());
         let has_tag = |digest| salt.shorten(Fingerprint { prefix: id.prefix, digest }) == id;
+        // A short builder's new offers may have waited through a block, in ten queues each.
+        let may_be_old = !want.source.is_new() || self.cx.strain.is_short;
         if self.is_held(&want)
-            || !want.source.is_new() && self.inventory.confirmed.has_offered(offered)
+            || may_be_old && self.inventory.confirmed.has_offered(offered)
             || self.cx.forks.has_confirmed(id.prefix, has_tag)
             || self.in_flight.undefended_txids.contains(&id.prefix)
             || !self.in_flight.settings.limit_each_peer

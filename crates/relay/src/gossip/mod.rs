@@ -491,7 +491,7 @@ impl Gossip {
         let (common, downloads) = (&mut self.common, &self.downloads);
         let measure = |link| (self.sync.round_trip(link), downloads.is_prompt(link, now));
         self.routes.choose(measure, common, cx.outbox);
-        common.inventory.age(downloads.is_starved(now), now);
+        common.inventory.age(downloads.is_starved(now) || cx.strain.is_short, now);
         // Otherwise it could add a message after each pause, faster than its queue drains.
         for link in common.neighbours.keys().filter(|link| self.serving.is_overfull(**link)) {
             cx.outbox.pause(*link, now + 2 * period);
@@ -509,11 +509,13 @@ impl Gossip {
     fn tick_sync(&mut self, cx: &mut Context<'_>) {
         let (downloads, upstream, now) =
             (&self.downloads, self.feed_status().upstream, cx.clock.now);
-        if !self.is_builder {
-            let (is_behind, is_besieged) = (downloads.is_behind(now), downloads.is_besieged);
-            let condition = Condition { has_upstream: upstream.is_some(), is_behind, is_besieged };
-            self.common.effort.review(condition, now);
-        }
+        let is_behind = match self.is_builder {
+            true => cx.strain.sheds_for_time() && !self.sync.is_refilling(now),
+            false => downloads.is_behind(now),
+        };
+        let (has_upstream, is_besieged) =
+            (upstream.is_some() && !self.is_builder, downloads.is_besieged);
+        self.common.effort.review(Condition { has_upstream, is_behind, is_besieged }, now);
         let occupation = Occupation {
             upstream,
             is_fetching: downloads.is_fetching_listed(),

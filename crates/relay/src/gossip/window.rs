@@ -74,6 +74,8 @@ pub(super) struct Window {
     width_bytes: u64,
     /// What the whole node's state allows of that.
     pub(super) widest_bytes: u64,
+    /// Whether the node pulls all its payments, and so must not spend a message on every two.
+    pub(super) is_pulling: bool,
     quickest_answer: Option<Duration>,
     is_queueing: bool,
     /// When it last brought packages, and whether those were late.
@@ -104,7 +106,8 @@ impl Window {
 
     /// Whether so much is free that more requests are worth a message.
     pub(super) fn is_ajar(&self) -> bool {
-        self.room_bytes() > self.width_bytes.min(self.widest_bytes) / 8
+        let eighths = if self.is_pulling && self.width_bytes < WIDTH_BYTES.0 { 6 } else { 1 };
+        self.room_bytes() > self.width_bytes.min(self.widest_bytes) / 8 * eighths
     }
 
     /// Whether our own slowness has narrowed it.

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use ferro_relay::scheduler::Backlogs;
-use ferro_wire::carry::{Body, CarryMessage};
+use ferro_wire::carry::{Body, CarryMessage, Request};
+use ferro_wire::courier::ParcelId;
+use ferro_wire::peers::Features;
 
 use super::*;
 
@@ -18,6 +20,11 @@ fn close(coin: u32) -> Tx {
 
 /// So many builders, and then a relay without a courier, its carrier, and one that has only a builder. Gossip carries nothing.
 fn start(builders: usize) -> Rig {
+    start_with_older(builders, 0..0)
+}
+
+/// The `older` builders do not say that they give a short one anything.
+fn start_with_older(builders: usize, older: Range<usize>) -> Rig {
     let mut settings = network(builders, 3, 1_000_000, true);
     settings.iter_mut().for_each(|node| node.courier.warm_from_start = true);
     link_only_to(&mut settings[builders], Some(builders + 1));
@@ -25,7 +32,9 @@ fn start(builders: usize) -> Rig {
     for relay in [builders, builders + 2] {
         (settings[relay].membership.listen_port, settings[relay].courier.enabled) = (0, false);
     }
-    let mut rig = settled(Rig::new(settings, 1));
+    let mut rig = Rig::new(settings, 1);
+    older.for_each(|it| rig.hosts[it].features = Features(Features::ALL.0 & !Features::GIVING.0));
+    let mut rig = settled(rig);
     rig.carries_gossip = false;
     rig
 }
@@ -90,7 +99,7 @@ fn a_carrier_leaves_a_short_builder_to_its_fellows_only_with_what_they_give_it()
     run_ms(&mut rig, 8_000);
     let given = watch(&mut rig, 0..0);
     let large = TxBuilder::new([Utxo::genesis(1)]).version(3).pad(5_000).fee_sat(50_000).build();
-    let cases = [(close(0), true), (large, false), (payment(2, 5_000), false), (close(4), true)];
+    let cases = [(close(0), true), (large, false), (payment(2, 5_000), true), (close(4), true)];
     for (number, (tx, is_in_batches)) in cases.into_iter().enumerate() {
         // The last enters by a builder, which passes it on.
         submit_at(&mut rig, if number == 3 { 14 } else { 12 }, &[&tx], true);
@@ -125,4 +134,52 @@ fn fourteen_short_builders_of_forty_get_their_rescues_past_ten_hostile_ones_and_
     hand(&mut rig, 14..40, &[&close(501)]);
     run_ms(&mut rig, 1_000);
     assert!(!given.borrow().is_empty() && given.borrow().iter().all(|it| it.1 == close(501)));
+}
+
+#[test]
+fn a_short_builder_is_left_only_to_fellows_that_have_said_that_they_give() {
+    for (older, is_in_batches) in [(1..12, false), (2..11, false), (1..7, true)] {
+        let mut rig = start_with_older(12, older.clone());
+        rig.carries_gossip = true;
+        set_short(&mut rig, 0..1, true);
+        run_ms(&mut rig, 8_000);
+        let given = watch(&mut rig, 0..0);
+        // The second enters by a builder, which passes it on.
+        for (source, tx) in [(12, close(0)), (14, close(1))] {
+            submit_at(&mut rig, source, &[&tx], true);
+            run_ms(&mut rig, 1_000);
+            let given = given.take();
+            let count = |is_batch| {
+                let counts = |(from, it, way): &&(usize, Tx, bool)| {
+                    *it == tx && *way == is_batch && !(is_batch && older.contains(from))
+                };
+                given.iter().filter(counts).count()
+            };
+            assert_eq!(count(false), usize::from(!is_in_batches), "{older:?}");
+            assert!(!is_in_batches || count(true) == 4, "{older:?}");
+        }
+    }
+}
+
+#[test]
+fn a_short_builder_drops_a_crowd_of_strangers_copies_only_if_its_fellows_give_it_those() {
+    let held = |older, is_short, wanted, pad| {
+        let mut rig = start_with_older(12, older);
+        set_short(&mut rig, 0..1, is_short);
+        run_ms(&mut rig, 3_000);
+        let tx = |coin| TxBuilder::new([Utxo::genesis(coin)]).pad(pad).fee_sat(50_000).build();
+        let txs = Vec::from_iter((0..250).map(tx));
+        for tx in &txs {
+            let request =
+                Request::urgent(wanted, Body::Parcel(ParcelId::BEST, [tx.clone()].into()));
+            rig.say_as_stranger(0, ferro_wire::Purpose::Courier, [request.into()]);
+        }
+        run_ms(&mut rig, 1_000);
+        txs.iter().filter(|tx| holds(&rig, 0, tx)).count()
+    };
+    assert_eq!(held(0..0, true, 1, 0), 200);
+    assert_eq!(held(0..0, false, 1, 0), 250);
+    assert_eq!(held(1..12, true, 1, 0), 250);
+    assert_eq!(held(0..0, true, 3, 0), 250);
+    assert_eq!(held(0..0, true, 1, 5_000), 250);
 }

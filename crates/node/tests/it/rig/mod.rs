@@ -20,6 +20,7 @@ use ferro_wire::carry::CarryMessage;
 use ferro_wire::courier::CourierMessage;
 use ferro_wire::gossip::GossipMessage;
 use ferro_wire::group::GroupMessage;
+use ferro_wire::peers::{Features, PeerMessage};
 use ferro_wire::{Clock, Contact, LinkId, Message, Moment, Purpose};
 
 pub use disk::{Health, SavedDisk};
@@ -92,6 +93,8 @@ pub struct Host {
     pub is_paused: bool,
     /// Unless this is set, it gets no message about blocks.
     pub hears_blocks: bool,
+    /// What its greetings name.
+    pub features: Features,
     /// While this is set, a commit of the chain never ends.
     pub is_chain_hung: bool,
     /// How long such a commit waits before it reaches the disk.
@@ -130,6 +133,7 @@ impl Rig {
             events: Vec::new(),
             is_paused: false,
             hears_blocks: true,
+            features: Features::ALL,
             is_chain_hung: false,
             commit_time: Duration::ZERO,
             commit: None,
@@ -412,6 +416,10 @@ impl Rig {
                         .as_mut()
                         .zip(other)
                         .is_some_and(|(tamper, to)| !tamper([host, to], message)),
+                    Message::Peer(PeerMessage::Hello(hello)) => {
+                        hello.features = self.hosts[host].features;
+                        false
+                    }
                     Message::Gossip(GossipMessage::Open(_)) => false,
                     Message::Gossip(_) => !self.carries_gossip,
                     Message::Courier(

@@ -27,10 +27,10 @@ fn followers(mesh: &Mesh) -> usize {
 }
 
 #[test]
-fn one_that_sheds_has_no_followers_and_hears_no_relay_until_that_is_over() {
+fn a_narrow_one_has_no_followers_and_hears_no_relay_until_that_is_over() {
     let mut mesh = builders_with_relays();
     assert!(followers(&mesh) > 0);
-    mesh.members[0].strain.is_shedding = true;
+    mesh.members[0].strain = narrow();
     mesh.run_ms(1_000);
     let [unheard, heard] = [0, 1].map(|coin| payment(coin, 1_000));
     mesh.submit(2, &[&unheard]);
@@ -42,6 +42,22 @@ fn one_that_sheds_has_no_followers_and_hears_no_relay_until_that_is_over() {
     mesh.submit(2, &[&heard]);
     mesh.run_ms(1_000);
     assert!(mesh.holds(0, &[&heard]));
+}
+
+fn short_of_time() -> Strain {
+    Strain { is_short: true, is_shedding: true, ..Strain::default() }
+}
+
+#[test]
+fn one_that_lacks_time_has_no_followers_but_hears_its_relays_and_tells_its_fellow() {
+    let mut mesh = builders_with_relays();
+    mesh.members[0].strain = short_of_time();
+    mesh.run_ms(1_000);
+    for tx in (0..8).map(|coin| payment(coin, 1_000)) {
+        mesh.submit(2, &[&tx]);
+        mesh.run_ms(1_000);
+        assert!(followers(&mesh) == 0 && mesh.holds(0, &[&tx]) && mesh.holds(1, &[&tx]));
+    }
 }
 
 #[test]

@@ -78,6 +78,7 @@ impl Host {
         world: &mut Surroundings<'_>,
     ) {
         self.backlog.scheduler.favoured = self.node().and_then(Node::catches_up_by);
+        self.backlog.scheduler.is_pulling = self.node().is_some_and(|node| node.strain().is_short);
         let (began, Backlog { scheduler, calls, links }) = (self.now, &mut self.backlog);
         let is_waiting = |(work, source): Turn| match source {
             Source::Calls => work == Work::Rescues && !calls.is_empty(),
