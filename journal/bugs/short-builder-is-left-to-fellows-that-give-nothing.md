@@ -1,15 +1,11 @@
 # short-builder-is-left-to-fellows-that-give-nothing
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of a network that mixes d8508d99 and its successor
 - **Cases:** `carried_rescues_reach_a_short_builder_among_older_ones`
-- **Tests:** none
-
-## Known issue
-
-While most builders run d8508d99, an upgraded builder that is short of time can get carried rescues after more than ten seconds. Upgrade the builders before the relays.
+- **Tests:** `a_short_builder_is_left_only_to_fellows_that_have_said_that_they_give`
 
 ## How it showed
 
@@ -19,4 +15,12 @@ At 500 a second and a thirtieth of its time, single rescues by that carrier took
 
 ## Cause
 
-By the code: a carrier leaves a short builder out whether or not its fellows give it anything (`left_to_fellows` in `delivery/src/carrier.rs`). Those of d8508d99 do not, so the rescue waits among the payments that it pulls. [The fix's cost](saturated-builder-does-not-recover.md#cost) counts on the retry after 6 s. Why that did not bring them was not traced.
+A carrier left a short builder out whether or not its fellows gave it anything. Those of d8508d99 do not, so the rescue waited among the payments that it pulls. Upgraded fellows also drew their lots among all, so older ones took places and gave nothing. Why the retry after 6 s did not bring the closes was not traced.
+
+## Fix
+
+A builder's greeting says that it gives. The *givers* are those that have said so, are ready, and are not spared themselves (`delivery/src/builders.rs`). Lots are drawn among them, and nobody leaves a short builder out unless they are a third of all. So it is also not left to fellows that are down or busy.
+
+## Cost
+
+One bit of the greeting. With fewer givers, a short builder gets its carried copies as in d8508d99.

@@ -1,15 +1,11 @@
 # short-builder-mutes-its-only-relay
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of builders that stall under light traffic
 - **Cases:** `gossiped_rescue_passes_a_builder_that_has_stalled`
-- **Tests:** none
-
-## Known issue
-
-For 12 s after a builder was last short of time, a relay that has no other honest peer, no courier and `gossip.express = false` delivers nothing. Leave the courier or `express` on.
+- **Tests:** `one_that_lacks_time_has_no_followers_but_hears_its_relays_and_tells_its_fellow`
 
 ## How it showed
 
@@ -19,6 +15,12 @@ d8508d99 passes the case, and took at most 3.7 s with the repeated stalls. Relay
 
 ## Cause
 
-By the code: a builder that sheds tells each relay a floor that nothing meets (`tell_floors` in `relay/src/gossip/announcer.rs`), since its fellows would name the same. That is untrue of a relay that has no other way to them. `ferro_builder_shedding` was 1 throughout the repeated stalls.
+A builder that lacked time was treated as one that lacks bandwidth. It told each relay a floor that nothing meets, since its fellows would name the same. That is untrue of a relay that has no other way to them. It also told each fellow only a sixteenth of what it took, so among ten builders it would have passed on about half.
 
-d8508d99 mutes relays too, but only for a backlog in the intake or a narrow line. Now any 1.5 s of waiting payments can begin it, and any 0.6 s of waiting work prolongs it (`review_time` in `relay/src/congestion.rs`).
+## Fix
+
+Both now go by the line alone (`narrow_bytes` in `relay/src/gossip/announcer.rs`). A builder that lacks only time hears its relays, and tells its fellows as much as any other does.
+
+## Cost
+
+In the rig a short builder reads about 20,000 more offers a second. All of its offers take 3% of its main thread. A builder whose line is full still mutes its relays, as in d8508d99.

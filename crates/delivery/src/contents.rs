@@ -86,8 +86,13 @@ pub(super) fn is_of_a_contract(txs: &[Tx]) -> bool {
     txs.iter().any(|tx| tx.version() == 3 || tx.inputs().any(is_by_script))
 }
 
-/// Whether builders give a package unasked to a fellow that is short.
+/// Whether builders give a parcel unasked to a fellow that is short, or has been absent.
 pub fn is_kept_for_fellows(txs: &[Tx]) -> bool {
+    is_of_a_contract(txs) && is_left_to_fellows(txs)
+}
+
+/// Whether carriers leave a short builder out. It is given such a package if that is a contract's, and otherwise pulls it.
+pub fn is_left_to_fellows(txs: &[Tx]) -> bool {
     parcel_cost_bytes(txs.iter()) <= LARGE_BYTES
 }
 

@@ -31,7 +31,7 @@ mod sender;
 mod tests;
 mod vouching;
 
-pub use contents::{Contents, is_kept_for_fellows};
+pub use contents::{Contents, is_kept_for_fellows, is_left_to_fellows};
 pub use context::Context;
 pub use courier::{Courier, CourierStats};
 pub use delivery::{Delivery, DeliveryStats};

@@ -10,8 +10,9 @@ use ferro_wire::{ErrandBytes, LinkId};
 pub struct Reading {
     /// The links between builders that have lost packets since the last reading.
     pub lossy: BTreeSet<LinkId>,
-    /// All that it has received and sent since the start.
+    /// All that it has received since the start.
     pub received: ErrandBytes,
+    /// All that it has sent.
     pub sent: ErrandBytes,
 }
 

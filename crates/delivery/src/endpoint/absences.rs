@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Context;
 use crate::builders::positions;
-use crate::contents::{is_kept_for_fellows, is_of_a_contract, parcel_cost_bytes};
+use crate::contents::{LARGE_BYTES, is_left_to_fellows, is_of_a_contract, parcel_cost_bytes};
 
 /// A builder that has not said on its own link for this long that it is ready has been *absent*.
 const ABSENT: Duration = Duration::from_secs(8);
@@ -55,8 +55,6 @@ pub(crate) struct Absences {
     /// Until when any fellow counts as short, and when those are next given their rescues.
     short_until: Moment,
     due_at: Moment,
-    /// The packages since then that are no contract's. Only those fellows get them. Each has paid to enter the pool.
-    plain: Vec<Arc<[Tx]>>,
     /// See [`Builders`](crate::builders::Builders).
     pub givers: BuilderSet,
     pub has_givers: bool,
@@ -79,7 +77,7 @@ impl Absences {
     pub(super) fn new(own: BuilderSet, now: Moment) -> Self {
         let (fellows, rescues, names, bytes, returned) = Default::default();
         let unpaid = Budget::new(UNPAID_BYTES.0, UNPAID_BYTES.1, now);
-        let (count, short_until, plain, givers, has_givers, strain) = Default::default();
+        let (count, short_until, givers, has_givers, strain) = Default::default();
         let due_at = Moment::NEVER;
         Self {
             own,
@@ -92,7 +90,6 @@ impl Absences {
             count,
             short_until,
             due_at,
-            plain,
             givers,
             has_givers,
             strain,
@@ -100,37 +97,34 @@ impl Absences {
         }
     }
 
-    /// Whether this builder drops a carrier's copy of a package that it lacks, since it is short and the others give it that.
+    /// Whether this builder drops a carrier's copy of a package that it lacks, since it is short and has that from the others.
     pub(super) fn leaves_to_fellows(&mut self, txs: &[Tx], now: Moment) -> bool {
         self.has_givers
             && self.strain.sheds_for_time()
-            && is_kept_for_fellows(txs)
+            && is_left_to_fellows(txs)
             && !self.retries.try_spend(1, now)
     }
 
     /// Keeps what our pool has of a rescue that a courier or a carrier has brought.
     pub(super) fn note(&mut self, txs: &[Tx], has_paid: bool, cx: &Context<'_>) {
         // During a cut, couriers and searches bring ten times as many payments as rescues.
-        let (is_rescue, is_any_short) = (is_of_a_contract(txs), cx.now < self.short_until);
-        if self.fellows.is_empty() || !(is_rescue || has_paid && is_any_short) {
+        if self.fellows.is_empty() || !is_of_a_contract(txs) {
             return;
         }
         let txs = Vec::from_iter(txs.iter().filter_map(|tx| cx.pool.twin_of(tx)).cloned());
         let bytes = parcel_cost_bytes(txs.iter());
-        if txs.is_empty() || !is_kept_for_fellows(&txs) {
-            return;
-        } else if !is_rescue {
-            self.plain.push(txs.into());
-        } else if !self.names.contains_key(&name_of(&txs))
+        if !txs.is_empty()
+            && bytes <= LARGE_BYTES
+            && !self.names.contains_key(&name_of(&txs))
             && (has_paid || self.unpaid.try_spend(bytes, cx.now))
         {
             self.names.insert(name_of(&txs), false);
             (self.bytes, self.count) = (self.bytes + bytes, self.count + 1);
+            if cx.now < self.short_until {
+                self.due_at = self.due_at.min(cx.now + GATHERING);
+            }
             self.rescues.push_back((cx.now, txs.into()));
             self.drop_before(cx.now.earlier_by(KEPT.1));
-        }
-        if is_any_short {
-            self.due_at = self.due_at.min(cx.now + GATHERING);
         }
     }
 
@@ -165,14 +159,8 @@ impl Absences {
         if self.returned.is_empty() { self.due_at } else { Moment::START }
     }
 
-    /// Our share of what is due: for one that is back, or else for the short ones among these. Without room to
-    /// spare, that is only rescues.
-    pub(super) fn poll(
-        &mut self,
-        links: &[(BuilderSet, LinkId)],
-        has_room: bool,
-        cx: &Context<'_>,
-    ) -> Vec<Owed> {
+    /// Our share of what is due: for one that is back, or else for the short ones among these.
+    pub(super) fn poll(&mut self, links: &[(BuilderSet, LinkId)], cx: &Context<'_>) -> Vec<Owed> {
         if let Some((link, [since, until])) = self.returned.pop() {
             let side = self.present_at(since + (until - since) / 2);
             let missed = self.rescues.iter().filter(|(at, _)| since.earlier_by(IN_FLIGHT) <= *at);
@@ -193,15 +181,12 @@ impl Absences {
         let first =
             short.iter().map(|(_, given)| *given).min().filter(|_| !self.strain.is_shedding);
         let latest = (first.unwrap_or(self.count)..self.count).rev().zip(self.rescues.iter().rev());
-        let is_ours =
-            |txs: &[Tx]| is_chosen(self.own, able, name_of(txs), COPIES[1]) && stands(txs, cx);
+        let is_ours = |txs| is_chosen(self.own, able, name_of(txs), COPIES[1]) && stands(txs, cx);
         let share = Vec::from_iter(latest.filter(|(_, (_, txs))| is_ours(txs)));
-        let mut plain = std::mem::take(&mut self.plain);
-        plain.retain(|txs| has_room && first.is_some() && is_ours(txs));
         let owed = |(bit, given)| {
             let (_, link) = links.iter().find(|(other, _)| *other == bit)?;
             let new = share.iter().rev().filter(|(number, _)| *number >= given);
-            Some((*link, new.map(|(_, (_, txs))| txs).chain(&plain).cloned().collect()))
+            Some((*link, new.map(|(_, (_, txs))| txs.clone()).collect()))
         };
         short.into_iter().filter_map(owed).collect()
     }

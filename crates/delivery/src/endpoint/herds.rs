@@ -96,11 +96,6 @@ impl Herds {
         }
     }
 
-    /// Whether the budget would still cover a herd.
-    pub(super) fn has_room(&self, now: Moment) -> bool {
-        self.budget.left(now) > PASSED_BYTES.1 / 4 * 3
-    }
-
     pub(super) fn poll_timeout(&self) -> Moment {
         self.due_at
     }

@@ -92,21 +92,26 @@ fn four_fellows_give_a_short_builder_each_rescue_from_just_before_it_says_so_unt
 }
 
 #[test]
-fn a_carrier_leaves_a_short_builder_to_its_fellows_only_with_what_they_give_it() {
+fn a_carrier_leaves_a_short_builder_to_its_fellows_only_with_what_they_give_it_or_it_pulls() {
     let mut rig = start(12);
     rig.carries_gossip = true;
     set_short(&mut rig, 0..4, true);
     run_ms(&mut rig, 8_000);
     let given = watch(&mut rig, 0..0);
     let large = TxBuilder::new([Utxo::genesis(1)]).version(3).pad(5_000).fee_sat(50_000).build();
-    let cases = [(close(0), true), (large, false), (payment(2, 5_000), true), (close(4), true)];
-    for (number, (tx, is_in_batches)) in cases.into_iter().enumerate() {
+    let cases = [
+        (close(0), vec![true; 4]),
+        (large, vec![false]),
+        (payment(2, 5_000), vec![]),
+        (close(4), vec![true; 4]),
+    ];
+    for (number, (tx, in_batches)) in cases.into_iter().enumerate() {
         // The last enters by a builder, which passes it on.
         submit_at(&mut rig, if number == 3 { 14 } else { 12 }, &[&tx], true);
         assert!((0..12).all(|builder| holds(&rig, builder, &tx)));
         run_ms(&mut rig, 4_000);
         let ways = Vec::from_iter(given.take().into_iter().filter(|it| it.1 == tx).map(|it| it.2));
-        assert_eq!(ways, vec![is_in_batches; if is_in_batches { 4 } else { 1 }]);
+        assert_eq!(ways, in_batches);
     }
     send_raw(&mut rig, 12, &payment(3, 5_000));
     run_ms(&mut rig, 1_000);
