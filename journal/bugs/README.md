@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-852 of 951 are fixed, and 10 are physical limits.
+854 of 951 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -61,8 +61,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
 - With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
-- While most builders run d8508d99, an upgraded builder that is short of time can get carried rescues after more than ten seconds. Upgrade the builders before the relays. ([Details](short-builder-is-left-to-fellows-that-give-nothing.md))
-- For 12 s after a builder was last short of time, a relay that has no other honest peer, no courier and `gossip.express = false` delivers nothing. Leave the courier or `express` on. ([Details](short-builder-mutes-its-only-relay.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
 - At a full relay that has restarted, one stranger's burst of large doomed broadcasts can keep another's waiting claim from a builder that has lost it. Give your own Lightning nodes a wallet's password, or the Electrum server's private listener. ([Details](unanswered-pins-take-a-strangers-claim-from-the-builders.md))
@@ -745,8 +743,8 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [saturated-builder-does-not-recover](saturated-builder-does-not-recover.md) | 2 | broken promise | fixed |
 | [search-floods-a-large-network](search-floods-a-large-network.md) | 2 | broken promise | fixed |
 | [search-is-made-only-once](search-is-made-only-once.md) | 2 | broken promise | fixed |
-| [short-builder-is-left-to-fellows-that-give-nothing](short-builder-is-left-to-fellows-that-give-nothing.md) | 2 | broken promise | **open** |
-| [short-builder-mutes-its-only-relay](short-builder-mutes-its-only-relay.md) | 2 | broken promise | **open** |
+| [short-builder-is-left-to-fellows-that-give-nothing](short-builder-is-left-to-fellows-that-give-nothing.md) | 2 | broken promise | fixed |
+| [short-builder-mutes-its-only-relay](short-builder-mutes-its-only-relay.md) | 2 | broken promise | fixed |
 | [short-stalls-strangle-a-refill](short-stalls-strangle-a-refill.md) | 2 | broken promise | fixed |
 | [slots-use-up-the-reserve-for-bumps](slots-use-up-the-reserve-for-bumps.md) | 2 | broken promise | fixed |
 | [slow-disk-or-stacked-faults-are-late](slow-disk-or-stacked-faults-are-late.md) | 2 | broken promise | **open** |

@@ -18,6 +18,7 @@ use ferro_wire::{Fingerprint, LinkId, Moment, prefix_of};
 use super::context::{Common, Context};
 use super::inventory::{Hidden, Inventory};
 use super::marks::Way;
+use super::neighbour::NeighbourSet;
 use super::packing::{self, LIGHT_BYTES, Listing};
 use super::recent::Recent;
 use crate::{Budget, FairQueue};
@@ -66,6 +67,9 @@ pub(super) struct Announcer {
     pub(super) is_besieged: bool,
     /// Whether this is a builder whose batches reach nobody.
     pub(super) has_no_feed: bool,
+    /// The relays, while this is a builder that lacks time. It lists only what they bring, since delivery and pool sync give the
+    /// others all else.
+    only_from: Option<NeighbourSet>,
     links: BTreeMap<LinkId, Link>,
     /// What is yet to be listed, each with whether it is to be offered even if it has a child in its chunk.
     backlog: Vec<(TxKey, bool)>,
@@ -113,6 +117,7 @@ impl Announcer {
             is_builder,
             is_besieged: false,
             has_no_feed: false,
+            only_from: None,
             links,
             backlog,
             lanes,
@@ -157,7 +162,11 @@ impl Announcer {
                 if way != Some(Way::Fed) {
                     let again = cause == AddCause::Restored
                         || inventory.refusals.contains(Fingerprint::of(tx));
-                    self.queue(key, tx, again, inventory).is_left_to_feed = way == Some(Way::Held);
+                    let recent = self.queue(key, tx, again, inventory);
+                    recent.is_left_to_feed = way == Some(Way::Held);
+                    if !again && self.only_from.is_some_and(|relays| recent.known & relays == 0) {
+                        self.backlog.pop();
+                    }
                 }
             }
             // Otherwise anyone who can spend from a payment could hide it behind one child after another.
@@ -264,6 +273,11 @@ impl Announcer {
                 self.reoffer(key, cx.pool, &mut common.inventory);
             }
         }
+        let relays = common.neighbours.values().filter(|it| !it.peer.is_builder);
+        // Without a courier, gossip is the way of its own wallets' packages too.
+        let is_choosy =
+            cx.strain.sheds_for_time() && !cx.roots.needs_fellows && !cx.roots.is_cut_off;
+        self.only_from = is_choosy.then(|| relays.map(|it| it.bit).sum());
         self.tell_floors(common, cx);
         self.list(&mut common.inventory, cx.pool, cx.clock.now);
         let share = self.links.len().div_ceil(ROUND_TICKS).max(LEAST_TURNS);

@@ -61,6 +61,21 @@ fn one_that_lacks_time_has_no_followers_but_hears_its_relays_and_tells_its_fello
 }
 
 #[test]
+fn one_that_lacks_time_offers_nothing_that_a_fellow_has_brought() {
+    let mut mesh = Mesh::with_builders(3, 3);
+    [1, 2].into_iter().for_each(|fellow| mesh.link(0, fellow));
+    for (coin, strain) in [(0, Strain::default()), (1, short_of_time())] {
+        mesh.members[0].strain = strain;
+        mesh.run_ms(1_500);
+        let tx = payment(coin, 1_000);
+        mesh.submit(1, &[&tx]);
+        mesh.run_ms(500);
+        assert!(mesh.holds(0, &[&tx]));
+        assert_eq!(mesh.holds(2, &[&tx]), coin == 0);
+    }
+}
+
+#[test]
 fn a_narrow_one_fills_its_window_from_its_fellows_however_many_relays_it_has() {
     let mut mesh = builders_with_relays();
     mesh.members[0].strain = Strain { narrow_bytes: Some(WINDOW_BYTES), ..narrow() };
