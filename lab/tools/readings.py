@@ -9,6 +9,7 @@ import threading
 import time
 import urllib.request
 from collections import defaultdict
+from http.client import HTTPException
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -38,7 +39,7 @@ def follow(folder: Path, records: Path) -> None:
     last: dict[str, Reading] = defaultdict(dict)
     for _ in range(LONGEST_S // EVERY_S):
         time.sleep(EVERY_S - time.time() % EVERY_S)
-        with contextlib.suppress(OSError, ValueError), open(records / FILE, "a") as file:
+        with contextlib.suppress(OSError, ValueError, HTTPException), open(records / FILE, "a") as file:
             nodes = json.loads((folder / "nodes.json").read_text())
             for node in nodes[:1 + sum(node["builder"] for node in nodes)]:
                 now, before = read(node), last[node["name"]]

@@ -145,7 +145,9 @@ pub(super) async fn await_announced_blocks(run: &Run) {
             sleep(MONITOR_PERIOD).await;
         }
     };
+    let began = Instant::now();
     _ = timeout(AGREEMENT_PATIENCE, wait).await;
+    eprintln!("the host waited {:.1} s for announced blocks", began.elapsed().as_secs_f64());
 }
 
 pub(super) async fn record_usage(run: &Run, start_meters: Vec<Option<Meter>>) {
