@@ -48,4 +48,5 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 | [Changed checks of accounts and delivery](changed-checks-accounts.md) | Whether each is as strict as before |
 | [Changed checks of slots and the witness](changed-checks-slots.md) | Whether each is as strict as before |
 | [Changed checks of short builders](changed-checks-builders.md) | Whether each is as strict as before |
+| [Changed checks of the director, the merge and summaries](changed-checks-speed.md) | Whether each is as strict as before |
 | [The cures after d8508d99](after-d8508d99.md) | What the tests before and after them found, and what was not run |
