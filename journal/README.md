@@ -18,6 +18,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Late payments](late-payments.md) | Builders read each other's payments among the rescues, which made both late. Payments now have their own share, the best go first, and renewals last. |
 | [A herd on a shared host](shared-hosts.md) | Gossip has its own verifiers. Where nodes share a host, each has one, at low priority. Holding gossip back lost. |
 | [Two shifts](shifts.md) | On a shared host a relay's main loop runs at low priority, and changes threads while wallets submit. Pacing by the wait for cores lost. |
+| [An operator's share of a host](operators-share.md) | A herd's profile is flat, so its thread got more of a core. Blocks' jobs had kept the foreground's priority. `SCHED_IDLE` lost. |
 | [52 relays in 32 GB](crowded-memory.md) | The disk was slow because the heaps left no room to cache coins. Lookups read nothing ahead. Giving memory back sooner lost. |
 | [Outside gossip and the pool](outside-the-pool.md) | Packets and fresh memory are what the kernel spends on. A batch is encoded once, coins are prefetched in stages, and no signature is verified twice. |
 | [Cold coins](cold-coins.md) | The benchmarks spend confirmed coins, and other threads read them ahead: always for a batch of calls, and for peers while the disk is slow. |

@@ -63,7 +63,7 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 [Its page](run-of-12000.md#before-12000-can-pass) has the evidence.
 
-- A relay that has paused or fallen behind refuses rescues until it has every block. In a rehearsal that lasted over two minutes at a herd's operator. Its waits of 6 to 27 s before that are not traced.
+- In a rehearsal a herd's operator made calls wait 6 to 27 s before it [fell behind](bugs/relay-refuses-rescues-once-its-link-is-back.md). That is not traced.
 - Two cycled rescues of that rehearsal never came back. Their attackers' withdrawals had entered at stalled relays, and the replies were not logged. They now are.
 - One hostile run of three [had three late payments](runs/beside-f7429a71.md), and a p99 of 8.5 s at the node with one honest peer.
 - The director stalls when many rescues are late.

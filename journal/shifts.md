@@ -1,5 +1,7 @@
 # A relay on a shared host works in two shifts
 
+*[Later changes](operators-share.md) made the ten steps 14 and rule 3 shorter, and have a block's jobs always give way.*
+
 ## The problem
 
 The herd's largest operator failed [every run on shared hosts](run-of-7404.md#before-12000-can-pass). It gets 8,000 closes with a block, just as its 51 neighbours connect that block.
