@@ -15,8 +15,12 @@ const WALLET: usize = MANY;
 
 /// The builders, a wallet's node without a courier, and its two carriers. Gossip is too slow to help.
 fn start() -> Rig {
+    with_gossip(600_000)
+}
+
+fn with_gossip(tick_ms: u64) -> Rig {
     let mut settings = network(MANY, 3, 1_000_000, true);
-    settings.iter_mut().for_each(|node| node.gossip.tick_ms = 600_000);
+    settings.iter_mut().for_each(|node| node.gossip.tick_ms = tick_ms);
     let wallet = &mut settings[WALLET];
     link_only_to(wallet, Some(WALLET + 1));
     wallet.peers.addnode.push(contact(WALLET + 2));
@@ -85,6 +89,16 @@ fn the_first_status_has_every_receipt_and_later_payments_get_theirs_unasked() {
     let asked_at = rig.now;
     assert_eq!([second, third].map(|tx| builders_at(&mut rig, WALLET, &tx).holding), [MANY; 2]);
     assert_eq!(rig.now, asked_at);
+
+    run_ms(&mut rig, 20_000);
+    let batches = Rc::new(RefCell::new(0));
+    let counter = batches.clone();
+    rig.tamper = Some(Box::new(move |_, message| {
+        *counter.borrow_mut() += usize::from(matches!(message, CarryMessage::Payments(..)));
+        true
+    }));
+    pay(&mut rig, 3, 1_000);
+    assert_eq!(batches.take(), MANY - 1, "once nobody looks, summaries are back");
 }
 
 #[test]
@@ -137,6 +151,40 @@ fn a_false_summary_fails_although_the_carriers_let_no_question_through() {
     );
     let tx = pay(&mut rig, 0, 5_500);
     assert_eq!(holders(&rig, &tx), MANY);
+}
+
+#[test]
+fn builders_pass_on_what_an_entry_has_given_only_to_most_of_them() {
+    let mut rig = with_gossip(500);
+    rig.tamper = Some(Box::new(|[_, to], message| {
+        if let CarryMessage::Payments(_, offers) = message {
+            offers.iter_mut().filter(|_| to < 3).for_each(|it| it.1 = [].into());
+        }
+        true
+    }));
+    for coin in 0..8 {
+        let tx = pay(&mut rig, coin, 5_000);
+        assert_eq!(holders(&rig, &tx), MANY, "payment {coin}");
+    }
+}
+
+#[test]
+fn builders_that_answer_no_batch_have_a_payment_sent_again_only_to_themselves() {
+    let mut rig = start();
+    let wanted = Rc::new(RefCell::new(0));
+    let seen = wanted.clone();
+    rig.tamper = Some(Box::new(move |[from, _], message| {
+        if let (WALLET, CarryMessage::Request(it)) = (from, &*message)
+            && matches!(it.body, Body::Parcel(..))
+            && !it.wants_summary
+        {
+            *seen.borrow_mut() |= it.wanted;
+        }
+        from >= MANY / 4 || !matches!(message, CarryMessage::Taken(..))
+    }));
+    let tx = pay(&mut rig, 0, 10_000);
+    let wanted: u128 = wanted.take();
+    assert!(holders(&rig, &tx) == MANY && (1..1 << (MANY / 4)).contains(&wanted), "{wanted:b}");
 }
 
 #[test]

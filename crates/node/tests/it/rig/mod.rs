@@ -263,8 +263,11 @@ impl Rig {
         self.replies.remove(at.expect("the reply comes at once")).expect("it was found").1
     }
 
-    /// A payment's first status may wait this long for its receipts.
+    /// Among more than eight builders, a payment's first status may wait this long for its receipts.
     pub fn status(&mut self, host: usize, txid: ferro_chain::Txid) -> Reply {
+        if self.node(host).chain().params().builders.len() <= 8 {
+            return self.ask(host, Call::PackageStatus(txid));
+        }
         let (id, end) =
             (self.call(host, Call::PackageStatus(txid)), self.now + Duration::from_millis(1_501));
         loop {
