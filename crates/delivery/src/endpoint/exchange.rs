@@ -78,10 +78,10 @@ enum Ground {
 }
 
 impl Exchange {
-    pub fn new(key: BuilderKey, epoch: u64, now: Moment) -> Self {
+    pub fn new(key: BuilderKey, epoch: u64, seed: u64, now: Moment) -> Self {
         Self {
             mesh: Mesh::new(ferro_relay::heartbeats::bit_of(key.index())),
-            signer: Signer::new(key, epoch),
+            signer: Signer::new(key, epoch, seed),
             entered: Entered::new(epoch),
             taking: Taking::default(),
             passed: [PASSED_BYTES; 2].map(|(rate, burst)| Budget::new(rate, burst, now)),

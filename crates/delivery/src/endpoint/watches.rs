@@ -2,7 +2,7 @@
 //!
 //! Transactions go by the starts of their txids, as in a question. A watch fires once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ferro_chain::table::ShardedMap;
 use ferro_pool::{Change, RemoveCause};
@@ -28,7 +28,7 @@ const WATCHES_PER_SLICE: usize = 256;
 const CONFIRMED_TXS: usize = 250_000;
 
 /// Somebody who is given notices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Asker {
     Courier(LinkId),
     Carried(u64),
@@ -50,7 +50,7 @@ pub(super) enum Notice {
 
 /// The transactions that each answer depends on.
 pub(super) struct Watches {
-    askers: BTreeMap<Asker, Account>,
+    askers: ShardedMap<Asker, Account>,
     /// For the parcels that are held.
     first: ShardedMap<u64, Watch>,
     further: Waiters<Watch, Option<Notice>>,
@@ -78,11 +78,11 @@ struct Account {
 impl Watches {
     /// `seed` must be secret.
     pub fn new(seed: u64) -> Self {
-        let (askers, further, swept, hinted, lost) = Default::default();
+        let (further, swept, hinted, lost) = Default::default();
         let (first, confirmed) = (ShardedMap::new(seed), [seed; 2].map(ShardedMap::new));
         let (awaited, last_pushed_out, pushed_out) = Default::default();
         Self {
-            askers,
+            askers: ShardedMap::new(seed),
             first,
             further,
             swept,
@@ -97,7 +97,7 @@ impl Watches {
     }
 
     pub fn add_asker(&mut self, asker: Asker) {
-        self.askers.entry(asker).or_default();
+        self.askers.get_or_insert_with(asker, Account::default);
     }
 
     pub fn has_asker(&self, asker: Asker) -> bool {
