@@ -169,22 +169,18 @@ fn builders_pass_on_what_an_entry_has_given_only_to_most_of_them() {
 }
 
 #[test]
-fn builders_that_answer_no_batch_have_a_payment_sent_again_only_to_themselves() {
+fn builders_that_answer_no_batch_are_asked_themselves_and_most_others_are_not() {
     let mut rig = start();
-    let wanted = Rc::new(RefCell::new(0));
-    let seen = wanted.clone();
-    rig.tamper = Some(Box::new(move |[from, _], message| {
-        if let (WALLET, CarryMessage::Request(it)) = (from, &*message)
-            && matches!(it.body, Body::Parcel(..))
-            && !it.wants_summary
-        {
-            *seen.borrow_mut() |= it.wanted;
-        }
-        from >= MANY / 4 || !matches!(message, CarryMessage::Taken(..))
+    let signers = signers(&mut rig);
+    let mut watch = rig.tamper.take().unwrap();
+    rig.tamper = Some(Box::new(move |[from, to], message| {
+        watch([from, to], message)
+            && (from >= MANY / 4 || !matches!(message, CarryMessage::Taken(..)))
     }));
     let tx = pay(&mut rig, 0, 10_000);
-    let wanted: u128 = wanted.take();
-    assert!(holders(&rig, &tx) == MANY && (1..1 << (MANY / 4)).contains(&wanted), "{wanted:b}");
+    let signers = signers.take();
+    assert!((0..MANY / 4).all(|it| signers.contains(&it)), "{signers:?}");
+    assert!(signers.len() <= MANY / 4 + 5 && holders(&rig, &tx) == MANY, "{signers:?}");
 }
 
 #[test]
