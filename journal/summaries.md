@@ -31,7 +31,39 @@ All but the chosen ones were only reasoned.
 
 ## What it gained
 
-`ferro sim census` among 200 nodes and 40 builders at 200 tx/s, with seed 9211, had no late payment. The slowest took 5.0 s past censors that now also lie, against 7.4 s, and 4.8 s across a cut, against 6.2 s.
+**A builder's main thread gained about a tenth, where scripted peers had promised 30%.** The runs below do not even prove that tenth. They are `lab/tools/saturated-builder --seconds 15 1 1 --shares 1 1` with seeds 921 to 923, built without LTO, on a machine with a load of 40 to 80.
+
+| | Without summaries | With |
+|---|--:|--:|
+| Carriers' messages a second, between bursts | 10,100 | 7,200 |
+| kB of answers sent a second | 1,440 | 970 |
+| `need`, of one program whose peers do or do not know summaries | 0.38, 0.40, 0.42 | 0.34, 0.36, **0.50** |
+| `need`, of the commit before and of this one, which was compiled incrementally | 0.42, 0.31, 0.38 | **0.46, 0.34, 0.40** |
+
+The last row probably shows the compiler's settings, and the 0.50 a slow spell of the machine. Neither was shown.
+
+**The trial that promised 30% had dropped the questions too.** It left 1,800 carriers' messages. The rig still asks the storm's 3,000 questions a second, of which 100 are for all builders and bring 2,000 answers to pass back, and adds the witnesses' 300. We could not show which of those vanish. The witnesses of a source's open payments cover most builders, and each of those is renewed as before.
+
+`ferro sim census` ran among 200 nodes and 40 builders at 200 tx/s, with seed 9211, once for each.
+
+| | Before | After |
+|---|--:|--:|
+| Calm: kB of answers that a builder receives; sends | 23; 45 | 4; 9 |
+| Calm: kB of questions that it receives | 4 | 3 |
+| The slowest payment past `censors`, which now also sign false summaries, s | 7.4 | 5.0 |
+| The same across a `cut` | 6.2 | 4.8 |
+| Late with `some-short`, of 2,544 | 52 | 52 |
+
+Those 52 were [payments at the short builders](bugs/payments-are-late-at-a-short-builder.md).
+
+## What is left
+
+In a profile of the rig with summaries, delivery is 28% of the main thread's time outside the kernel, gossip 18%, and judging 11%. Half of delivery's part is carriers' requests, which are now mostly questions, and signing is 6%.
+
+Two small cuts followed. Answers are signed in lots of 64 and not 16, which adds 32 bytes to each. Askers and subscribers are found by hash, where their trees took 2.7%. Neither was timed by itself.
+
+- **Renewals.** A summed-up payment could be renewed at its entry and in turn at a few witnesses. A carrier that swallows notices would then hide a loss for longer.
+- **A package's 3.3 copies** are what gets it past a slow link or a hostile carrier, so none was cut. They are decoded before delivery sees them.
 
 ## What it costs
 
