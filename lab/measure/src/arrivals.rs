@@ -58,9 +58,9 @@ impl Arrivals {
         self.running[builder] = running;
     }
 
-    /// Whether the submission `id` is followed, and `builder` lacked it when last asked.
+    /// Whether the submission `id` is followed, and `builder` counts and lacked it when last asked.
     pub fn is_lacking(&self, id: u64, builder: usize) -> bool {
-        self.held_us.get(&id).is_some_and(|spans| spans[builder].is_none())
+        self.running[builder] && self.held_us.get(&id).is_some_and(|spans| spans[builder].is_none())
     }
 
     /// Notes one builder's answer about one package. If that proves the package to have arrived,

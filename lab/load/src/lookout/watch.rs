@@ -120,7 +120,7 @@ impl Watch {
                 arrivals.set_running(builder, false, poll.answered_us);
                 continue;
             };
-            if is_held && is_counted[builder] && arrivals.is_lacking(0, builder) {
+            if is_held && arrivals.is_lacking(0, builder) {
                 self.lookout.run.trace.note_shown((true, self.packages[0].id), builder, poll);
             }
             if is_held {
