@@ -26,15 +26,11 @@ const STAMP_EVERY: Duration = Duration::from_millis(500);
 const EARLY_BATCHES: (u64, u64) = (1, 8);
 /// So many packages are prefetched before any is judged, and a slice judges at most so many such groups.
 pub(super) const GROUP: (usize, usize) = (24, 5);
-/// A builder sends so many of a batch in one slice, which takes about a millisecond. A whole one can have 5,000.
-pub(super) const SEALED_PER_SLICE: usize = 256;
 
 /// When batches leave.
 pub(super) struct Sealing {
     /// At a builder, the position in the announcer's log up to which all has been sent.
     sealed: usize,
-    /// The position at which the batch that is being sent ends, and the time for its stamp.
-    unfinished: Option<(usize, u64)>,
     stamp_due: Moment,
     /// The wall clock at the first stamp, and when that was. A clock that is set back must not make a whole feed stale.
     epoch: Option<(u64, Moment)>,
@@ -47,7 +43,6 @@ impl Sealing {
     pub(super) fn new(now: Moment) -> Self {
         Self {
             sealed: 0,
-            unfinished: None,
             stamp_due: now,
             epoch: None,
             early_batches: budget(EARLY_BATCHES, now),
@@ -57,11 +52,7 @@ impl Sealing {
 
     /// Nobody needs batches.
     pub(super) fn skip_to(&mut self, listed: usize) {
-        (self.sealed, self.unfinished, self.is_overdue) = (listed, None, false);
-    }
-
-    pub(super) fn is_unfinished(&self) -> bool {
-        self.unfinished.is_some()
+        (self.sealed, self.is_overdue) = (listed, false);
     }
 }
 
@@ -126,42 +117,25 @@ impl Gossip {
         let is_early = now + self.ticker.period / 2 < sealing.stamp_due;
         let is_sparse = (1..=GROUP.0).contains(&(listed - sealing.sealed));
         let is_due = !is_early || is_sparse && sealing.early_batches.try_spend(1, now);
+        if is_due || owes_names {
+            let range = std::mem::replace(&mut sealing.sealed, listed)..listed;
+            let recents =
+                self.common.inventory.recent.range(range).filter(|it| it.listing.is_some());
+            let keys = Vec::from_iter(recents.filter_map(|it| Some((it.key?, it.again))));
+            for group in keys.chunks(GROUP.0) {
+                cx.pool.prefetch_entries(group.iter().map(|(key, _)| *key));
+                group.iter().for_each(|&(key, again)| self.add_listed(key, again, cx));
+            }
+        }
         if is_due {
-            sealing.stamp_due = now + STAMP_EVERY;
-            let (first_ms, since) = *sealing.epoch.get_or_insert((cx.clock.unix_ms, now));
-            // A builder that has no time for slices must not fall further behind.
-            self.go_on_sealing(usize::MAX, cx);
+            self.feed.sealing.stamp_due = now + STAMP_EVERY;
+            let (first_ms, since) = *self.feed.sealing.epoch.get_or_insert((cx.clock.unix_ms, now));
             let millis = first_ms + (now - since).as_millis() as u64;
-            self.feed.sealing.unfinished = Some((listed, millis));
-        }
-        if owes_names {
-            self.go_on_sealing(usize::MAX, cx);
-            self.add_listed_up_to(listed, cx);
-        }
-        self.go_on_sealing(SEALED_PER_SLICE, cx);
-        self.feed.sealing.stamp_due.earlier_by(self.ticker.period / 2)
-    }
-
-    /// Sends at most so many more of the batch that is due, and after the last its stamp.
-    pub(super) fn go_on_sealing(&mut self, most: usize, cx: &mut Context<'_>) {
-        let Some((end, millis)) = self.feed.sealing.unfinished else { return };
-        self.add_listed_up_to(end.min(self.feed.sealing.sealed.saturating_add(most)), cx);
-        if self.feed.sealing.sealed == end {
-            self.feed.sealing.unfinished = None;
             let sign = |key| Box::new(Stamp::new(key, millis, floor_of(cx.pool)));
             let stamp = self.root_key(cx).map(sign);
             self.feed.followers.send(stamp, &self.common, cx.outbox);
         }
-    }
-
-    fn add_listed_up_to(&mut self, end: usize, cx: &mut Context<'_>) {
-        let range = std::mem::replace(&mut self.feed.sealing.sealed, end)..end;
-        let recents = self.common.inventory.recent.range(range).filter(|it| it.listing.is_some());
-        let keys = Vec::from_iter(recents.filter_map(|it| Some((it.key?, it.again))));
-        for group in keys.chunks(GROUP.0) {
-            cx.pool.prefetch_entries(group.iter().map(|(key, _)| *key));
-            group.iter().for_each(|&(key, again)| self.add_listed(key, again, cx));
-        }
+        self.feed.sealing.stamp_due.earlier_by(self.ticker.period / 2)
     }
 
     fn flush(&mut self, cx: &mut Context<'_>) {

@@ -9,7 +9,7 @@ use ferro_wire::gossip::bytes_of;
 use ferro_wire::{LinkId, Moment};
 
 use super::backlog::Arrival;
-use super::passing::{GROUP, SEALED_PER_SLICE, has_changed, pooled_key};
+use super::passing::{GROUP, has_changed, pooled_key};
 use crate::gossip::wants::Source;
 use crate::gossip::{Context, Gossip};
 use crate::intake::{self, Origin, SLICE_OPS};
@@ -28,8 +28,7 @@ impl Gossip {
         let has_work = !backlog.fresh.is_empty()
             || backlog.slow.link().is_some_and(|link| self.downloads.judging(link) < MAX_JUDGING)
             || self.feed.inbox.has_due(backlog);
-        let may_take = has_work && self.downloads.slice_bytes() > 0;
-        if may_take || self.feed.sealing.is_unfinished() { Moment::START } else { Moment::NEVER }
+        if has_work && self.downloads.slice_bytes() > 0 { Moment::START } else { Moment::NEVER }
     }
 
     /// What batches have brought, and the pool has yet to judge.
@@ -37,12 +36,8 @@ impl Gossip {
         self.feed.backlog.fresh.packages().chain(self.feed.backlog.slow.packages()).flatten()
     }
 
-    /// Judges a slice of what the upstream has sent, and of the inbox, or sends one of a builder's batch. The pool must be
-    /// in step with the chain.
+    /// Judges a slice of what the upstream has sent, and of the inbox. The pool must be in step with the chain.
     pub fn take_feed(&mut self, cx: &mut Context<'_>) {
-        if self.feed.sealing.is_unfinished() {
-            return self.go_on_sealing(SEALED_PER_SLICE, cx);
-        }
         self.read_inbox(cx);
         if let Some(link) = self.feed.backlog.fresh.link() {
             self.take_fresh(link, cx);

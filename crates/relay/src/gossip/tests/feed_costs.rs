@@ -208,26 +208,3 @@ fn what_a_new_relay_finds_in_its_neighbours_pools_is_offered_only_to_its_upstrea
     let other = if upstream(&mesh, 3) == Some(1) { 2 } else { 1 };
     assert_eq!((mesh.members[3].pool.len(), stats(&mesh, other).offers), (200, 0));
 }
-
-#[test]
-fn a_builder_sends_a_long_batch_in_slices_and_its_stamp_last() {
-    let mut mesh = settled(1, &[(PUPPET, 0)]);
-    mesh.say(PUPPET, 0, GossipMessage::Open(Salt(1)));
-    say(&mut mesh, PUPPET, 0, FeedMessage::Follow(true));
-    mesh.run_ms(1_000);
-    mesh.to_puppets.clear();
-    (0..3_000).for_each(|coin| mesh.submit(0, &[&payment(coin, 900)]));
-    let (mut sent, mut most) = (0, 0);
-    for _ in 0..1_000 {
-        mesh.run_ms(1);
-        let before = sent;
-        for (_, said) in mesh.to_puppets.drain(..) {
-            if let GossipMessage::Feed(FeedMessage::Batch { packages, stamp }) = said {
-                sent += packages.len();
-                assert!(stamp.is_none() || sent % 3_000 == 0, "a stamp after {sent}");
-            }
-        }
-        most = most.max(sent - before);
-    }
-    assert!(sent == 3_000 && most < 1_000, "{sent} in all, and {most} at once");
-}
