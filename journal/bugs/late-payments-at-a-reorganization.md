@@ -17,8 +17,10 @@ In `ferro bench --hostile`, 3 runs of 15 had ordinary payments over ten seconds 
 
 ## Cause
 
-Not traced. See [the leads](../leads.md#open-since-the-feed) and [the runs beside f7429a71](../runs/beside-f7429a71.md). The feed's open bugs may be the cause.
+Not known. One run of [nine that were traced](../tracing-a-switch.md#on-32-cores) failed, with seven payments and a rescue by `sendrawtransaction` late. The three that were listed came from one relay, 2.5 to 7.7 s after the order to reorganize.
+That relay replied within 0.15 s, and half of the builders had them within 0.4 s. The flooded builder showed them 22 to 24 s after the order, though it had switched by 4.6 s, and no turn for payments had waited over 0.32 s there.
+So they were dropped on their way to it or lay unread on one link, and no retry helped in time. [The leads](../leads.md#open-since-the-feed) and [the runs beside f7429a71](../runs/beside-f7429a71.md) have the earlier failures.
 
 ## Left to try
 
-Keep what is needed to trace each late package. The case is the benchmark itself: it fails about one run in five, and CI leaves it unproven, since it needs the whole machine.
+Log which link brought each late payment to that builder, and what its source did meanwhile. `lab/tools/slowest` shows the rest. The case is the benchmark itself: it fails about one run in five, and CI leaves it unproven, since it needs the whole machine.
