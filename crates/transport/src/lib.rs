@@ -65,23 +65,3 @@ pub use socket::Traffic;
 pub use stopwatch::Stopwatch;
 pub use transport::Transport;
 pub use world::{Latency, Region};
-
-/// A trial's setting, from the sets in `KNOBS`, which take turns every 230 ms: runs, the rest in ms, and gathering in ms.
-pub fn knob(n: usize) -> u64 {
-    static K: std::sync::LazyLock<Vec<Vec<u64>>> = std::sync::LazyLock::new(|| {
-        std::env::var("KNOBS")
-            .unwrap_or_default()
-            .split(';')
-            .map(|k| k.split(',').filter_map(|it| it.parse().ok()).collect())
-            .collect()
-    });
-    static AT: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-    if n == 99 {
-        AT.store(
-            (std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as usize / 230)
-                % K.len(),
-            std::sync::atomic::Ordering::Relaxed,
-        );
-    }
-    K[AT.load(std::sync::atomic::Ordering::Relaxed)].get(n).copied().unwrap_or(0)
-}

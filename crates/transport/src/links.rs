@@ -153,12 +153,7 @@ impl Links {
 
     /// While gossip gathers, its links are only read ahead, for rescues and blocks.
     pub fn set_gathering(&mut self, is_gathering: bool) {
-        self.served = ClassSet::of(|class| {
-            !is_gathering
-                || class.work() != Work::Fresh
-                    && (self.away.is_none() || class.work() != Work::Payments)
-        });
-        self.exchange.lock().put_off = ClassSet::of(|class| !self.served.has(class));
+        self.served = ClassSet::of(|class| !is_gathering || class.work() != Work::Fresh);
     }
 
     /// Finds which sockets have become ready, without waiting.
@@ -177,7 +172,7 @@ impl Links {
         };
         self.has_mail = self.away.is_some() || !mail.is_empty();
         let here = self.here.as_mut().filter(|_| !self.has_mail);
-        let classes = here.map_or(mail, |transport| transport.waiting()).among(self.served);
+        let classes = here.map_or(mail, |transport| transport.waiting().among(self.served));
         self.unserved = if self.has_mail { self.unserved } else { classes };
         Work::ALL.map(|work| !classes.only(work).is_empty())
     }
@@ -266,11 +261,9 @@ impl Links {
 
     fn hand_over(&mut self) {
         let can_wait = self.commands.iter().all(|command| matches!(command, Command::Charge(..)));
-        let is_urgent = self.commands.iter().any(|command| matches!(command, Command::Act(LinkAction::Send { message, .. }) if message.is_express()));
         self.exchange.lock().commands.append(&mut self.commands);
         if !can_wait {
             self.exchange.reader.wake();
-            self.away.iter().filter(|_| is_urgent).for_each(|away| away.thread().unpark());
         }
     }
 }

@@ -34,7 +34,6 @@ pub(crate) struct State {
     pub(crate) is_recalled: bool,
     /// The classes that the thread's last turn left waiting.
     pub(crate) unserved: ClassSet,
-    pub(crate) put_off: ClassSet,
     /// What the thread has used since this was last taken.
     pub(crate) cpu: Duration,
 }
@@ -65,13 +64,7 @@ impl Exchange {
     /// Runs `transport` until it is recalled, and wakes `taker` for its events.
     pub(crate) async fn serve(&self, transport: &mut Transport, taker: Thread) {
         let (mut commands, mut cpu_clock) = (Vec::new(), ThreadTime::now());
-        let mut looked_at = transport.now();
-        let mut is_restless = false;
         unconstrained(poll_fn(|cx| {
-            if !is_restless {
-                looked_at = transport.now();
-            }
-            let mut had_event = false;
             self.reader.register(cx.waker());
             let before = std::mem::replace(&mut cpu_clock, ThreadTime::now());
             let mut state = self.lock();
@@ -90,12 +83,9 @@ impl Exchange {
                     Event::Message { message, .. } => message.encoded_len(),
                     _ => 0,
                 };
-                let state = &mut *self.lock();
-                let mailbox = &mut state.mailbox;
+                let mailbox = &mut self.lock().mailbox;
                 mailbox.push(event, class, bytes);
-                among = mailbox.with_room();
-                had_event = true;
-                has_news |= class.is_none_or(|it| !state.put_off.has(it));
+                (among, has_news) = (mailbox.with_room(), true);
                 if transport.now() >= end {
                     cx.waker().wake_by_ref();
                     break;
@@ -104,12 +94,6 @@ impl Exchange {
             let unserved = transport.waiting();
             self.lock().unserved = unserved;
             has_news.then(|| taker.unpark());
-            is_restless = !unserved.among(among).is_empty();
-            if !is_restless && had_event && crate::knob(1) > 0 {
-                std::thread::park_timeout(
-                    looked_at + Duration::from_millis(crate::knob(1)) - transport.now(),
-                );
-            }
             Poll::Pending
         }))
         .await
