@@ -32,6 +32,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [A full builder sheds all but rescues](full-builders.md) | Slow builders made rescues late, and a third of their packets had nothing to do with the traffic. They now know within two seconds, and say so. |
 | [A builder that is short says so](short-builders.md) | Builders that lacked CPU fell minutes behind, and stayed so. Their fellows now give them every rescue in batches, and they pull or drop all else. |
 | [A builder's loop and links](builders-loop.md) | Links are looked up by hash, and messages taken in runs. Writes cannot be batched, and resting the links' thread would delay rescues. |
+| [What a short builder spends its time on](short-builders-pulling.md) | Its fellows' batches were read behind every courier, and junk was judged among the rescues. Both are cured. Its payments are still late. |
 | [A builder behind a narrow network](narrow-builders.md) | A short queue drops packets and delays no heartbeat, so the builder asks the kernel. It then stops its feed, and fetches only what fits. |
 | [A real builder with 9,600 couriers](crowded-builder.md) | It holds them with a third of a core, and takes 18 s to get them back. |
 | [Only first copies fan out](retries.md) | Six slow builders took the other 34 down, with every node inside its budgets. Retries now enter by one builder, and spare those whose heartbeats come late. |

@@ -116,6 +116,8 @@ Three other ways were only reasoned. The kernel's count of segments out of order
 
 ## Not done
 
+[A later page](short-builders-pulling.md) has what was changed since.
+
 - **Busy, swamped, congested and narrow are still states of their own.** They are for a full network, where four copies of each rescue would take much of a narrow line, and an attacker can make every heartbeat late. Only the allowance of a third, and trust's test for a backlog, were deleted. Skipping renewals while behind, and the weight for catching up, could be tried next.
 - A short builder still serves blocks and pool sync, and [some of its payments are late](bugs/payments-are-late-at-a-short-builder.md).
 - A builder that has had time to spare for 12 s stops saying so, and may be short again 2 s later.

@@ -26,4 +26,4 @@ Their links held 90 to 130 MB unread, against 3 at a healthy builder. `lab/tools
 
 ## Cost
 
-A short builder signs no receipts for payments, and [gets some late](payments-are-late-at-a-short-builder.md). It gets four copies of each rescue. Builders of d8508d99 give it none, so while they are many, a carried rescue depends on gossip or on its retry after 6 s.
+A short builder signs no receipts for payments, and [gets some late](payments-are-late-at-a-short-builder.md). It gets four copies of each rescue. Builders of d8508d99 give it none, so while they are many, [carriers do not leave it out](short-builder-is-left-to-fellows-that-give-nothing.md).
