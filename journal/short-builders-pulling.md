@@ -34,7 +34,7 @@ Only the first was measured by itself.
 | Change | How we knew |
 |---|---|
 | **Builders' links are read in a class of their own.** | Within a class the lightest link goes first, so fellows' batches waited behind 9,600 couriers and every attacker. Half of the batches' bytes were being read. Attacked, late rescues went from 284 to none. |
-| Carriers leave it out of every small package, and it pulls those that are no contract's. | Those were half of the packages. Their carried copies and the signed answers took about a quarter of the main thread. |
+| Carriers leave it out of every small package, and it pulls those that are no contract's. | Those were half of the packages. Carried copies and their signed answers took a fifth of the main thread, in an attacked run. |
 | It takes only 50 new packages a second from carriers that are no builders. | One trusted request earns a millisecond of credit, which paid for fifty of junk. So 1,500 idlers were all judged among the rescues. |
 | Pulling weighs 48 and repairs 24, in place of 12 each. | With 80 and 12, couriers' offers were answered at a quarter of their rate, and rescues had under half of the time. |
 | A narrow window is refilled only when three quarters are free. | When behind, it fetched 2,086 payments a second in 1,212 messages. |

@@ -17,8 +17,10 @@ In the simulator, seven builders of 20 have 55% of what they need, and five othe
 
 ## Cause
 
-By reading, a short builder pulls its payments with the time that rescues leave. Relays go on asking it for up to 8 s, and it still serves pool sync, so it begins with a backlog that it works off slowly. An offer that a hostile fellow has been asked for waits 2 s more.
+A short builder pulls its payments with the time that rescues leave. [In the rig](../short-builders-pulling.md) that is too little: with 28% of its time it took 750 a second of 2,500, since offers and gossip's ticks used the rest. A block or a burst then starts a backlog, which it works off in order.
+
+In the simulator it fetches next to nothing for the first ten seconds. That has not been traced. A rescue that all four of its givers withhold waits in the same backlog, or for its retry. The slowest took 6.2, 8.8 and 10.5 s with three seeds, the last with a trial's change, and 2.7, 8.7 and 7.8 s at 0ac83ce4.
 
 ## Left to try
 
-Pulling in the order of the offers and waiting less for a fellow have both helped. Next: give pulling the weight of the payments that it replaces, serve no pool sync while short, and send names in place of three of a rescue's four copies.
+Pulling has more weight now, and pool sync and listing cost less. Next: have the entry builders give it their batches of payments, which need no offers, and send names in place of three of a rescue's four copies.

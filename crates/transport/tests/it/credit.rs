@@ -1,6 +1,9 @@
 //! What a courier that has brought fees keeps when it dials again.
 
 use ferro_relay::LinkAction;
+use ferro_wire::carry::{Body, Request};
+use ferro_wire::peers::Hello;
+use ferro_wire::{Purpose, VERSION};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -102,4 +105,42 @@ async fn replays_of_an_overheard_pass_do_not_spend_the_couriers_credit() {
         }
     }
     assert!(is_proven_again(&mut builder, &mut courier).await);
+}
+
+#[tokio::test]
+async fn a_fellows_rescues_are_not_read_behind_a_crowd_of_lighter_couriers() {
+    let config = Config { handshake_timeout: PATIENCE, ..Config::default() };
+    let mut fellow = End::new(2, config.clone());
+    let mut builder = End::new(1, Config { builders: vec![fellow.contact.id], ..config.clone() });
+    let rescue = Message::from(Request::urgent(1, Body::Questions([].into())));
+    let (purpose, features) = (Purpose::Courier, Default::default());
+    let hello =
+        Hello { version: VERSION, features, network: 1, purpose, listen_port: 0, insists: false };
+    let mut greet = async |end: &mut End, rescues| {
+        let (ours, theirs) = end.link(&mut builder).await;
+        builder.transport.apply(LinkAction::Credit { link: theirs, fee_sat: 1_000_000 });
+        end.transport.send(ours, &PeerMessage::Hello(hello).into());
+        builder.next_beside(end).await;
+        for _ in 0..rescues {
+            end.transport.send(ours, &rescue);
+            builder.next_beside(end).await;
+        }
+        (ours, theirs)
+    };
+    let mut crowd = Vec::new();
+    for secret in 3..53 {
+        let mut courier = End::new(secret, config.clone());
+        crowd.push((greet(&mut courier, 0).await.0, courier));
+    }
+    let (ours, theirs) = greet(&mut fellow, 5_000).await;
+    crowd.push((ours, fellow));
+    for (link, end) in &mut crowd {
+        (0..40).for_each(|_| end.transport.send(*link, &rescue));
+        end.transport.flush();
+    }
+    let mut ahead = 0;
+    while !matches!(builder.next().await, Event::Message { link, .. } if link == theirs) {
+        ahead += 1;
+    }
+    assert!(ahead < 1_000, "{ahead} of 2,000 went first");
 }
