@@ -159,6 +159,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [Catching up with a block](catching-up.md) | Signatures on several threads, and pools that fill again. Faster fetching did not help the hostile benchmark, whose gate passed once in nine runs. |
 | [Six blocks undone](deep-reorganizations.md) | A relay holds its price for wallets, takes back only the best, and never decodes all the blocks at once. |
 | [Undoing blocks](undoing-blocks.md) | Short ones stay in memory and are decoded once, and a new branch keeps their verified witnesses. That saves over a quarter. |
+| [Tracing a switch](tracing-a-switch.md) | The benchmark keeps what traces a slow package. No undone block is read on the main loop, and no block is listed twice. The rest of the tail is mostly a lack of cores. |
 | [Waiting builders](waiting-builders.md) | Every pause makes a builder ask its peers again, and a courier replaces a silent link. Gossip alone can still be outrun. |
 
 ### The process

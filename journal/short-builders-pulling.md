@@ -4,7 +4,20 @@
 
 **The result.** Two causes of late rescues are cured. [Payments are still late](bugs/payments-are-late-at-a-short-builder.md).
 
-## The runs
+## On an idle machine
+
+A release build of a798e677 ran on 32 cores without steal, eight rigs side by side, with seeds 8811 to 8813. It also has one receipt for a payment and cheaper links, so 55% of its need was only 0.09 to 0.12 core, or 0.17 to 0.18 with no thread. **No rescue was late, and two runs of twelve passed.**
+
+| Form | Rescues' p99, s | Late payments | Fewest couriers | Recovers, s | Late payments with 80% of its need, seed 8811 |
+|---|--:|--:|--:|--:|--:|
+| Plain | 1.2; 1.1; 1.1 | 1,125; 267; 6 of about 2,600 | 9,600 | 0 | 0 |
+| Attacked | 1.0; 1.1; 1.1 | 185; 57; 78 | 9,554 | 3 | 0 |
+| No thread for links | 1.0; 0.9; 0.9 | 1; 0; 0 | 9,600 | 0 | 0 |
+| Full blocks | 1.5; 1.9; 1.1 | 1,678; 1,178; 1,364 of about 4,500 | 9,600 | 0 | 201 |
+
+On a slower machine, with seeds 8821 to 8823, no rescue was late either, and seven runs of twelve passed. Late payments were 0, 104 and 0 when plain, none when attacked, 627, 0 and 0 with no thread, and 5, 411 and 3 with full blocks.
+
+## The runs on the way
 
 Each row is one run, with seed 8801 and a build without LTO. Twenty other cores were compiling. The host stole 18 to 40 s of a run's 80 busy seconds, and the machine's speed moved twofold within a run. The rig takes its *need* from the first 15 s, in which the builder was then already full. So these runs were harsher than 55%, and only large differences count.
 

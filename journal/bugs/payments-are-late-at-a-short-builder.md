@@ -13,7 +13,7 @@ A builder with about half the processor time that it needs gets its rescues in t
 
 ## How it showed
 
-In the simulator, seven builders of 20 have 55% of what they need, and five others withhold. No rescue takes 3 s, but 33 of 169 payments are late. In the rig 0.3 to 9% were late, 20% with full blocks, 22% with no thread for links, and 46% under attack. In some of those runs payments took over 30 s, which has not been traced.
+In the simulator, seven builders of 20 have 55% of what they need, and five others withhold. No rescue takes 3 s, but 33 of 169 payments are late. In the rig 0.3 to 9% were late, 20% with full blocks, 22% with no thread for links, and 46% under attack. [On an idle machine](../short-builders-pulling.md#on-an-idle-machine), and after the first cures, up to 42% were, and 26 to 38% with full blocks. With 80% of its need, only full blocks made any late.
 
 ## Cause
 

@@ -63,6 +63,7 @@ fn one_that_lacks_time_has_no_followers_but_hears_its_relays_and_tells_its_fello
 #[test]
 fn one_that_lacks_time_offers_nothing_that_a_fellow_has_brought() {
     let mut mesh = Mesh::with_builders(3, 3);
+    mesh.has_receipts = true;
     [1, 2].into_iter().for_each(|fellow| mesh.link(0, fellow));
     for (coin, strain) in [(0, Strain::default()), (1, short_of_time())] {
         mesh.members[0].strain = strain;
