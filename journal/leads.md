@@ -81,7 +81,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 Checks that are looser than they should be:
 
-- `leave_open` in the node's model lets an acknowledged ladder of several rungs vanish when a repeat is in doubt. `no-leader-no-climb` allows any rung beside any rival. [The review](runs/changed-checks-wishes-and-groups.md) says how to mend both.
 - The test of a merge that is cut short [was not replaced](runs/changed-checks-stores.md).
 - With tags of four bits, six of `saved`'s tests fail. Two count reads, and four are not traced.
 - The checker of histories takes `at-risk` for a state, and ignores the limits of version 3 after a reorganization.
@@ -89,8 +88,6 @@ Checks that are looser than they should be:
 Seen, and not traced:
 
 - `lost_log_revives_nothing_in_a_group_that_was_once_resumed` and the case of `abandonarmed` beside a firing each got -20, at a load of about 100 on 32 cores.
-- An incomplete lone node that was killed during its starts held a close again that its wallet had armed since.
-- A gateway's `/health` was 200 while all members were 503, when its leader's witness showed no loss.
 - After a failed write, setting the clock back kept `/health` at 503 past its minute.
 - The Rust wallet's demo hung in 5 of 12 runs with restarts of its relay.
 - At 0.6% of a core, rescues that entered only by that builder took up to 26 s.
@@ -101,8 +98,7 @@ Read only:
 - The plugin now calls a close a success beside the partner's pinned current commitment, whose anchor might have been the way through.
 - Withheld headers leave the plugin's `headercount` high, which may keep a real `lightningd` unsynced. An online LDK penalty may supersede its armed ladder.
 - A backup omits a shared ancestor that is released while it runs. One whose first line is displaced skips its ended records. A merge that is repeated after a kill can omit a dispute.
-- A follower does not retry a failed firing. A bumped row stays listed while the write that removes it fails.
-- A stand-in that joins a group forgets that it refuses new states. A lagging member can still send a late close.
+- A bumped row stays listed while the write that removes it fails.
 - A second start on a damaged, full disk doubts everything again.
 - The reserve of a full disk, the events' buffer and the rotation's turns have no owners. The strangers' old cases have not been played as an account.
 - A fellow's flood may make a builder say that it is short.

@@ -68,6 +68,7 @@ It doubts itself until the member that it left out has answered, so at first onl
 ## What is left
 
 - A machine that is rolled back whole, key files included, shows nothing.
+- A member's reply waits for no witness, which another thread writes as soon as an entry is applied. A kill of every member within that instant hides the last call.
 - A power cut can leave the witness as far behind as the page cache was. A copy from within that time passes.
 - A witness that cannot be opened for writing says only that there was a store. It would otherwise accuse at each start, for good, after one loss.
 - A member that has missed more than 128 runs of its group takes a log as long as its own for sound. So does one whose group has [forgotten its runs](runs-of-a-store.md#groups).

@@ -8,7 +8,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-854 of 951 are fixed, and 10 are physical limits.
+863 of 956 are fixed, and 10 are physical limits.
 
 ## Open
 
@@ -22,7 +22,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - The dashboard shows a parent's own feerate, although a later child pays for it. ([Details](dashboard-calls-a-bumped-payment-cheap.md))
 - The dashboard's search denies armed records, and newer packages once you have paged back. ([Details](dashboard-denies-a-saved-package.md))
 - The dashboard overstates what a group with `copies = 3`, or with every member down, can still do. ([Details](dashboard-overstates-a-group.md))
-- After a lone node's -20, the status and `abandonpackage` say -5, although a kill can still bring the package back. Save something else there before you rely on that answer. ([Details](denied-payment-in-doubt-comes-back.md))
 - Just after a start, a rival of a saved package can be refused with `insufficient fee` where `min relay fee not met` should come first. Go by its quote. ([Details](first-refusal-skips-the-minimum.md))
 - If a group's members are further from each other than from a builder, a climb can be told as `displaced`, by the ladder's own rung. Ignore a rival that is in the event's `children`. ([Details](follower-calls-its-own-rung-a-rival.md))
 - A full relay shows a saved payment's coin as unspent once only its child has been replaced. ([Details](full-relay-hides-a-payment-whose-child-lost.md))
@@ -40,7 +39,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
 - Among very many records, a slot can refuse its next state for an unrelated payment. ([Details](unrelated-record-freezes-a-slot.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
-- If every member of a group loses its `group/` folder, no leader comes and `resumegroup` is refused. The records are still on every disk. ([Details](group-without-logs-gets-no-leader.md))
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
@@ -48,11 +46,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A relay that starts with its upstream can lack much of the builders' pool for minutes. ([Details](fed-relay-misses-what-its-upstream-syncs.md))
 - What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
 - While a group's leader lacks a block that its gateway has shown, every `submitladder` gets -20, but the gateway's `/health` is 200. The members still send the ladder to the builders, so repeat the call. ([Details](gateway-is-healthy-while-its-leader-is-behind.md))
-- While a group cannot commit, Core Lightning's close gets no child. ([Details](group-in-doubt-leaves-a-close-without-a-child.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
-- A group without a leader shows a ladder's top rung up to 0.5 s after the block that calls for it, unless a gateway sees that the others have stopped. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
+- For 4 s after it has lost its group, a member shows a ladder's top rung up to 0.5 s after the block that calls for it. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - If a builder's line begins to lose packets at random while traffic is light, the builder can get only about 400 payments a second for as long as the losses last. ([Details](lossy-line-starves-a-builder-when-traffic-rises.md))
 - A merge can reopen a payment that both stores have bumped, if the backup's store got the bump twice. It is sent if the bump is abandoned, so abandon both. ([Details](merge-revives-a-payment-that-both-stores-bumped.md))
@@ -77,7 +74,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - While a restarted builder refills its pool, Electrum's `estimatefee` gives an error where it should give -1. ([Details](electrum-estimate-is-an-error.md))
 - After very many bumps, `--merge` of an old backup can revive a package that they had replaced. Merge only recent backups. ([Details](forgotten-package-comes-back.md))
 - A gateway's `--check` passes an account's password, which it cannot use. ([Details](gateways-check-passes-an-accounts-password.md))
-- A group's members can disagree on an account's `fees_sat` until they restart. ([Details](members-disagree-on-fees-paid.md))
 - While any open record has missed its deadline, `FerroAtRisk` cannot fire. ([Details](missed-deadline-silences-the-alert-for-risks.md))
 - An account that has ever used one slot for each 64 bytes of its `armed_quota_bytes` can arm nothing new, not even a justice, and no call makes room. Raise that quota. ([Details](old-slots-shut-out-an-accounts-armings.md))
 - Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
@@ -203,6 +199,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [split-brings-an-armed-deadline-forward](split-brings-an-armed-deadline-forward.md) | 1 | lost data | fixed |
 | [steady-fast-clock-outranks-a-stand-in](steady-fast-clock-outranks-a-stand-in.md) | 1 | lost data | fixed |
 | [stranger-ends-anothers-claim](stranger-ends-anothers-claim.md) | 1 | lost data, security | fixed |
+| [survivor-drops-a-justice-at-a-failed-read](survivor-drops-a-justice-at-a-failed-read.md) | 1 | lost data | fixed |
 | [trailing-leader-takes-the-state-after-a-public-one](trailing-leader-takes-the-state-after-a-public-one.md) | 1 | lost data, wrong answer | fixed |
 | [undone-ancestor-lost-at-a-kill](undone-ancestor-lost-at-a-kill.md) | 1 | lost data | fixed |
 | [unread-file-loses-its-armed-records](unread-file-loses-its-armed-records.md) | 1 | lost data | fixed |
@@ -370,6 +367,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
 | [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | fixed |
+| [old-member-fires-a-close-without-a-slot](old-member-fires-a-close-without-a-slot.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
@@ -388,6 +386,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
+| [stand-in-forgets-its-fence-in-a-group](stand-in-forgets-its-fence-in-a-group.md) | 1 | broken promise | fixed |
 | [state-sent-before-its-arming-takes-no-slot](state-sent-before-its-arming-takes-no-slot.md) | 1 | broken promise | fixed |
 | [stuck-payments-shut-out-a-justice](stuck-payments-shut-out-a-justice.md) | 1 | broken promise | fixed |
 | [unrelated-damage-stops-intact-ladders-and-closes](unrelated-damage-stops-intact-ladders-and-closes.md) | 1 | broken promise | fixed |
@@ -469,7 +468,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [dead-builder-shows-a-beaten-payment](dead-builder-shows-a-beaten-payment.md) | 2 | wrong answer | fixed |
 | [dead-builders-last-answer-still-counts](dead-builders-last-answer-still-counts.md) | 2 | wrong answer | fixed |
 | [delivered-counts-unpublished-builders](delivered-counts-unpublished-builders.md) | 2 | wrong answer | fixed |
-| [denied-payment-in-doubt-comes-back](denied-payment-in-doubt-comes-back.md) | 2 | wrong answer | **open** |
+| [denied-payment-in-doubt-comes-back](denied-payment-in-doubt-comes-back.md) | 2 | wrong answer | fixed |
 | [directory-of-another-network](directory-of-another-network.md) | 2 | wrong answer | fixed |
 | [displaced-names-its-own-members](displaced-names-its-own-members.md) | 2 | wrong answer | fixed |
 | [doubtful-write-is-misreported](doubtful-write-is-misreported.md) | 2 | wrong answer, crash or hang | fixed |
@@ -499,6 +498,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-is-200-while-nothing-can-be-saved](gateway-is-200-while-nothing-can-be-saved.md) | 2 | wrong answer | fixed |
 | [gateway-is-ok-on-its-old-connections](gateway-is-ok-on-its-old-connections.md) | 2 | wrong answer | **open** |
 | [gateway-is-ok-while-no-account-can-call](gateway-is-ok-while-no-account-can-call.md) | 2 | wrong answer | **open** |
+| [gateway-is-well-beside-an-accused-follower](gateway-is-well-beside-an-accused-follower.md) | 2 | wrong answer | fixed |
 | [gateway-keeps-an-unheard-members-last-word](gateway-keeps-an-unheard-members-last-word.md) | 2 | wrong answer | fixed |
 | [generateblock-returns-an-invalid-block](generateblock-returns-an-invalid-block.md) | 2 | wrong answer | fixed |
 | [group-refuses-what-its-test-allows](group-refuses-what-its-test-allows.md) | 2 | wrong answer | fixed |
@@ -606,7 +606,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [first-dials-jam-a-builder](first-dials-jam-a-builder.md) | 2 | crash or hang, broken promise | fixed |
 | [former-leader-keeps-a-call-parked](former-leader-keeps-a-call-parked.md) | 2 | crash or hang | fixed |
 | [gateway-that-loses-only-the-leader-stops](gateway-that-loses-only-the-leader-stops.md) | 2 | crash or hang | fixed |
-| [group-without-logs-gets-no-leader](group-without-logs-gets-no-leader.md) | 2 | crash or hang | **open** |
+| [group-without-logs-gets-no-leader](group-without-logs-gets-no-leader.md) | 2 | crash or hang | fixed |
 | [incomplete-group-hangs-after-a-restart](incomplete-group-hangs-after-a-restart.md) | 2 | crash or hang | fixed |
 | [island-stays-apart](island-stays-apart.md) | 2 | crash or hang | fixed |
 | [leader-floods-a-member-with-one-append](leader-floods-a-member-with-one-append.md) | 2 | crash or hang | fixed |
@@ -667,7 +667,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-is-healthy-while-its-leader-is-behind](gateway-is-healthy-while-its-leader-is-behind.md) | 2 | broken promise | **open** |
 | [gateway-without-a-stream-is-silent](gateway-without-a-stream-is-silent.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
-| [group-in-doubt-leaves-a-close-without-a-child](group-in-doubt-leaves-a-close-without-a-child.md) | 2 | broken promise | **open** |
+| [group-in-doubt-leaves-a-close-without-a-child](group-in-doubt-leaves-a-close-without-a-child.md) | 2 | broken promise | fixed |
 | [held-ladder-is-spared-for-a-local-rule](held-ladder-is-spared-for-a-local-rule.md) | 2 | broken promise | fixed |
 | [honest-nodes-swell-a-flood](honest-nodes-swell-a-flood.md) | 2 | broken promise | fixed |
 | [idle-connections-keep-a-rescue-out](idle-connections-keep-a-rescue-out.md) | 2 | broken promise | fixed |
@@ -843,7 +843,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [long-poll-goes-back-to-a-paused-leaders-tip](long-poll-goes-back-to-a-paused-leaders-tip.md) | 3 | wrong answer | fixed |
 | [lost-spends-hide-a-conflict](lost-spends-hide-a-conflict.md) | 3 | wrong answer | fixed |
 | [member-on-an-old-tip-tells-events](member-on-an-old-tip-tells-events.md) | 3 | wrong answer | fixed |
-| [members-disagree-on-fees-paid](members-disagree-on-fees-paid.md) | 3 | wrong answer | **open** |
+| [members-disagree-on-fees-paid](members-disagree-on-fees-paid.md) | 3 | wrong answer | fixed |
 | [members-status-is-ok-while-another-cannot-write](members-status-is-ok-while-another-cannot-write.md) | 3 | wrong answer | fixed |
 | [members-status-is-ok-while-another-is-down](members-status-is-ok-while-another-is-down.md) | 3 | wrong answer | fixed |
 | [merged-package-hides-a-later-status](merged-package-hides-a-later-status.md) | 3 | wrong answer | fixed |
@@ -957,6 +957,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [imitation-holds-a-rescue-in-gossip](imitation-holds-a-rescue-in-gossip.md) | 3 | broken promise | limit |
 | [import-keeps-a-known-ladders-old-rung](import-keeps-a-known-ladders-old-rung.md) | 3 | broken promise | fixed |
 | [junk-through-a-node-demotes-its-rescue](junk-through-a-node-demotes-its-rescue.md) | 3 | broken promise | fixed |
+| [killed-start-holds-closes-again](killed-start-holds-closes-again.md) | 3 | broken promise | fixed |
 | [ladder-forgets-its-rung](ladder-forgets-its-rung.md) | 3 | broken promise | fixed |
 | [ladder-labelled-late-gets-no-warning](ladder-labelled-late-gets-no-warning.md) | 3 | broken promise | **open** |
 | [ladder-misdates-a-block-it-cannot-check](ladder-misdates-a-block-it-cannot-check.md) | 3 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # denied-payment-in-doubt-comes-back
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of failing disks and kills, after reading the order of a lone node's writes
 - **Cases:** `payment_in_doubt_stays_away_once_it_was_denied`
-- **Tests:** none
-
-## Known issue
-
-After a lone node's -20, the status and `abandonpackage` say -5, although a kill can still bring the package back. Save something else there before you rely on that answer.
+- **Tests:** `a_call_in_doubt_is_not_denied_while_a_kill_could_bring_it_back`
 
 ## How it showed
 
@@ -19,8 +15,14 @@ Error -5 is to mean that there is no such record, and never that the node cannot
 
 ## Cause
 
-The node keeps no memory of a write in doubt, and an abandonment of an unknown txid writes nothing. The commit stays on the disk until the next commit or a clean stop erases it (`erase_torn` in `crates/store/src/saved/log.rs`). The idle check, `try_disk`, only writes the note, and then counts the disk as sound.
+The node kept no memory of a write in doubt, and an abandonment of an unknown txid writes nothing. The commit stayed on the disk until the next commit or a clean stop erased it. An arming in doubt did the same.
 
-## Left to try
+## Fix
 
-One cure was built and passed the case. After a call in doubt the node tried a write each second, which erases that commit, and until one succeeded it answered -20 for every unknown txid. That is too wide: the node's model expects a status for its other txids, and failed in 42 of 400 histories. Keep the write, refuse only the txids of that call, and have the model demand it.
+After a call in doubt the node tries a write each second, which erases that commit. Until one succeeds, the status and the abandonment of that call's txids are -20 for its account.
+
+An earlier cure refused every unknown txid. That was too wide: the node's model failed in 42 of 400 histories.
+
+## Cost
+
+Those answers are -20 for up to a second after the disk has recovered.

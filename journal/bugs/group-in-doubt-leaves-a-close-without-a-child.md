@@ -1,15 +1,11 @@
 # group-in-doubt-leaves-a-close-without-a-child
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on Core Lightning's plugin
 - **Cases:** `close_gets_its_child_at_a_groups_sole_survivor`
-- **Tests:** none
-
-## Known issue
-
-While a group cannot commit, Core Lightning's close gets no child.
+- **Tests:** `close_gets_its_child_at_a_groups_sole_survivor`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ With two members of three down, or with one down and `copies = 3`, the gateway s
 
 ## Cause
 
-cln/src/node.rs repeats every -20 and -28 for ever, also one with `data.committed`, `data.parked` or `data.refusal`, on which replication.md tells wallets to act without waiting. Proven with the real one. For a commitment or its child, answer lightningd on those three, and go on repeating in the background.
+The plugin repeated every -20 and -28 for ever, also one with `data.committed`, `data.parked` or `data.refusal`, on which wallets are to act without waiting.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+For a commitment or its anchor's child, the plugin answers `lightningd` on those three. It repeats nothing in the background, since `lightningd` sends both again at each block and every minute. The cure was tried with the tests' stand-in for `lightningd`, and not with the real one.
+
+## Cost
+
+`lightningd` is told of a success that is only parked. `ferro-status` and the log say so.

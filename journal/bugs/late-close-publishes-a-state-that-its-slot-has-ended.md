@@ -22,3 +22,5 @@ A routed call is void if it double-spends a slot's state that its gateway did no
 ## Cost
 
 Such a call takes one more round trip. A member that lags behind the arming still sends the old state, since a rescue waits for no leader. So a wallet must never revoke a state that it has submitted.
+
+No cure could lift that. A member that is cut off gets the same bytes whether or not the others have armed state 2, and as a sole survivor it must send the close. The others get the same bytes whether or not the close has reached that member, and must take state 2 if it has not. Making a follower ask its leader first would only narrow the race, at a round trip for every parked close.

@@ -34,7 +34,7 @@ Leaving it ended does harm that can be mended. `/health` is 503, the bump's txid
 
 Writing each bump twice would outlast one flipped bit. But a bump is no likelier to be damaged than a first package, and any damage to both copies brings the same choice back. A [group](../../docs/replication.md) keeps such copies on separate disks.
 
-The first case, `lost_bump_leaves_nothing_offered`, damaged every copy of the bump and then demanded that one of the two be offered. Only a revival could pass it, so it was replaced by a case of the history above.
+The first case, `lost_bump_leaves_nothing_offered`, damaged every copy of the bump and then demanded that one of the two be offered. Only a revival could pass it, so it was replaced by a case of the history above. That case and the test show that the predecessor stays ended. They pass with or without a cure, and nothing has cured this: `is_ending` accepts no bump.
 
 ## Left to try
 

@@ -1,15 +1,11 @@
 # members-disagree-on-fees-paid
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on warnings and reports
 - **Cases:** `members_agree_on_what_an_account_has_paid`
-- **Tests:** none
-
-## Known issue
-
-A group's members can disagree on an account's `fees_sat` until they restart.
+- **Tests:** `a_member_that_gets_the_blocks_before_the_log_agrees_on_what_a_justice_has_paid`
 
 ## How it showed
 
@@ -17,8 +13,14 @@ A follower is away while a justice fires and confirms, and gets the blocks befor
 
 ## Cause
 
-The total changes only when `settle` sees a new state or rung (saved/src/reconciler/mod.rs). A logged copy that takes the place of the member's own confirmed one keeps that one's state (`renew` in saved/src/records.rs), and so its total, which lacked the fee. Only read. One cure: set it whenever a record is added or settled.
+The total changed only with a record's state or rung. A member that fires a justice after it has confirmed cannot tell its fee. The log's copy then took the place of that one and kept its state, and so its total.
 
-## Left to try
+The case had come to pass without a cure. By reading, that is because its gateway now [brings the log](../without-a-leader.md) to a member that is cut off, ahead of the blocks. The test has no gateway.
 
-No cure has been built. The idea under Cause is untried.
+## Fix
+
+The total is set whenever a settled record is reconciled.
+
+## Cost
+
+None.

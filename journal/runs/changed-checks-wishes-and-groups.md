@@ -34,3 +34,8 @@ They ran on a debug build of 1033c70c, on three busy cores.
 | History 7104, two rounds | 29 | 2,111 | The same check failed three times, and that of delivery once. |
 
 Those failures are the checker's. It takes the event `at-risk` for a state, and that check holds on the same records without that event and `missed-deadline`. The payment that was not delivered had two unconfirmed ancestors of version 3 after a reorganization, so the builders rightly refused it.
+
+## Mended since
+
+- After `leave_open`, the next listing must have one of the forms if any call of the wish was acknowledged, and nothing has ended one since.
+- `no-leader-no-climb` allows a climb only for a rival that a builder may have held at the time. That must not spend a rung's key, unless most members have stopped. While pools have room, the rung is at most the first that beats all rivals and their descendants in fee and in feerate.

@@ -33,6 +33,8 @@ struct Refused {
     words: String,
     /// Whether it lacks nothing but fee.
     needs_child: bool,
+    /// Whether a group is sending it all the same, and only cannot commit it.
+    is_sent: bool,
 }
 
 pub async fn send(backend: Arc<Backend>, broadcast: Broadcast) -> anyhow::Result<Value> {
@@ -59,9 +61,11 @@ async fn send_commitment(
         let close = tables.get(CLOSES, txid)?.unwrap_or(new);
         tables.put(CLOSES, txid, &close)
     })?;
-    let outcome = submit(backend, broadcast, Vec::new()).await;
+    let outcome = submit(backend, broadcast, Vec::new(), true).await;
     record(backend, txid, None, &outcome)?;
-    Ok(outcome.or_else(|refused| if refused.needs_child { Ok(()) } else { Err(refused) }))
+    Ok(outcome.or_else(
+        |refused| if refused.needs_child || refused.is_sent { Ok(()) } else { Err(refused) },
+    ))
 }
 
 async fn send_other(
@@ -85,27 +89,34 @@ async fn send_other(
         return Ok(outcome.map(drop).or_else(unless_confirmed));
     }
     let (txids, parents): (Vec<_>, Vec<_>) = parents.into_iter().unzip();
-    let outcome = submit(backend, broadcast, parents).await;
+    let outcome = submit(backend, broadcast, parents, !txids.is_empty()).await;
     for parent in txids {
         record(backend, parent, Some(tx.compute_txid()), &outcome)?;
     }
-    Ok(outcome)
+    Ok(outcome.or_else(|refused| if refused.is_sent { Ok(()) } else { Err(refused) }))
 }
 
-/// Sends the transaction by courier, behind the parents in `package`.
+/// Sends the transaction by courier, behind the parents in `package`. What `is_close` waits for no commit, since
+/// `lightningd` sends it again anyway, and makes no child meanwhile.
 async fn submit(
     backend: &Backend,
     broadcast: &Broadcast,
     mut package: Vec<String>,
+    is_close: bool,
 ) -> Result<(), Refused> {
     package.push(broadcast.tx.clone());
     let mut trouble = Trouble::default();
     loop {
         let params = (&package, broadcast.max_feerate());
-        let result = match backend.node.call::<Value>("submitpackage", params).await {
-            Ok(result) => result,
-            Err(error) => return unless_confirmed(error),
-        };
+        let is_enough = |error: &RpcError| is_close && Refused::uncommitted(error).is_some();
+        let result =
+            match backend.node.call_until::<Value>("submitpackage", params, is_enough).await {
+                Ok(result) => result,
+                Err(error) => {
+                    return Refused::uncommitted(&error)
+                        .map_or_else(|| unless_confirmed(error), Err);
+                }
+            };
         let Some(refusal) = result.get("refusal") else { return Ok(()) };
         let refused = Refused::of(refusal);
         if !lacks_room(refusal) {
@@ -131,6 +142,9 @@ fn record(
         }
         let with = child.map_or("by itself".to_owned(), |child| format!("with child {child}"));
         match &refusal {
+            Some(words) if outcome.as_ref().is_err_and(|refused| refused.is_sent) => {
+                tracing::warn!("commitment {commitment} is being sent {with}: {words}")
+            }
             Some(words) => tracing::warn!("commitment {commitment} was refused {with}: {words}"),
             None => tracing::info!("commitment {commitment} is saved {with}"),
         }
@@ -165,12 +179,22 @@ impl Broadcast {
 
 impl Refused {
     fn because(words: String) -> Self {
-        Self { words, needs_child: false }
+        Self { words, needs_child: false, is_sent: false }
     }
 
     /// A rival changes nothing. After a failure `lightningd` pays only for its partner's unrevoked commitments, and
     /// nothing that it tells a plugin shows a rival to be one of those.
     fn of(refusal: &Value) -> Self {
-        Self { words: words(refusal), needs_child: lacks_only_fee(refusal) }
+        Self { words: words(refusal), needs_child: lacks_only_fee(refusal), is_sent: false }
+    }
+
+    /// What a group that cannot commit has done with a package, if that is known.
+    fn uncommitted(error: &RpcError) -> Option<Self> {
+        let data = error.data.as_ref()?;
+        let is_parked = data["parked"].as_array().is_some_and(|members| !members.is_empty());
+        if is_parked || data["committed"] == true {
+            return Some(Self { is_sent: true, ..Self::because(error.message.clone()) });
+        }
+        data.get("refusal").map(Self::of)
     }
 }

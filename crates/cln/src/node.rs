@@ -54,11 +54,23 @@ impl Node {
         method: &str,
         params: impl Serialize,
     ) -> Result<T, RpcError> {
+        self.call_until(method, params, |_| false).await
+    }
+
+    /// The same, or an earlier error that `is_enough` to act on.
+    pub async fn call_until<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        params: impl Serialize,
+        is_enough: impl Fn(&RpcError) -> bool,
+    ) -> Result<T, RpcError> {
         let mut trouble = Trouble::default();
         loop {
             match self.client.call(method, &params).await {
                 Ok(result) => return Ok(result),
-                Err(CallError::Rpc(error)) if !may_pass(&error) => return Err(error),
+                Err(CallError::Rpc(error)) if !may_pass(&error) || is_enough(&error) => {
+                    return Err(error);
+                }
                 Err(error) => trouble.pause(format!("{method} waits for ferro: {error}")).await,
             }
         }

@@ -199,6 +199,11 @@ fn failure(gateway: &Gateway, view: &View) -> Option<String> {
     if let Some(why) = leader.info.as_ref().and_then(|info| info.unreliable.as_ref()) {
         return Some(format!("wallets cannot rely on the leader: {why}"));
     }
+    // Whatever the leader itself has lost, it confirms no read while its log may lack another's records.
+    let trouble = leader.group().and_then(|group| group.trouble.as_ref());
+    if trouble.is_some_and(|it| ["group-incomplete", "group-handing-in"].contains(&&*it.reason)) {
+        return Some("no read is sure, since the group may lack a member's records".into());
+    }
     if leader.info.as_ref().is_some_and(|info| info.read_only) {
         return Some("the leader takes no submission with the gateway's password".into());
     }

@@ -46,6 +46,11 @@ pub enum ResumeError {
         "member {0} knows that this member's disk is old, so it cannot vouch for what the silent member has: start that member, or an empty node with its key"
     )]
     OldDisk(NodeId),
+    /// Every log is lost, and it cannot begin one now.
+    #[error(
+        "every member has lost its log, so nothing can be committed: run `ferro rpc resumegroup` on member {0}, which has the most records"
+    )]
+    NoLog(NodeId),
 }
 
 #[derive(Debug)]

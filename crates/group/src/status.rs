@@ -4,7 +4,7 @@ use std::fmt;
 
 use ferro_wire::NodeId;
 
-use crate::GroupId;
+use crate::{GroupId, ResumeError};
 
 /// Where a member stands.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +71,8 @@ pub struct LeftOut(pub NodeId);
 pub enum GroupTrouble {
     /// Enough members are there, and yet none leads.
     NoLeader,
+    /// Every member has lost its log, and this one could begin another.
+    NoLog(NodeId),
     /// Too few members are there.
     NoMajority,
     /// A majority is there, but some of it was restarted, and must hear from a member that is silent.
@@ -98,7 +100,7 @@ impl GroupTrouble {
     /// A name that does not change, for programs.
     pub fn word(&self) -> &'static str {
         match self {
-            Self::NoLeader => "group-no-leader",
+            Self::NoLeader | Self::NoLog(_) => "group-no-leader",
             Self::NoMajority => "group-no-majority",
             Self::Stalled { .. } => "group-stalled",
             Self::DiskFailing => "group-disk-failing",
@@ -116,6 +118,7 @@ impl fmt::Display for GroupTrouble {
         let list = |ids: &[NodeId]| Vec::from_iter(ids.iter().map(NodeId::to_string)).join(", ");
         match self {
             Self::NoLeader => write!(f, "the group has no leader, so nothing can be committed"),
+            Self::NoLog(id) => ResumeError::NoLog(*id).fmt(f),
             Self::NoMajority => write!(
                 f,
                 "this member cannot reach a majority of its group: start the other members, or mend the links to them"

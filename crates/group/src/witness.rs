@@ -64,6 +64,11 @@ impl Reach {
             && (last.term >= term && last.index >= index)
     }
 
+    /// Whether such a log surely lacks it.
+    pub(crate) fn is_beyond(self, last: Position) -> bool {
+        self.run == NO_RUN || self.position > last
+    }
+
     /// Always writes the same number of bytes.
     pub fn write<'a>(&self, bytes: &'a mut Vec<u8>) -> &'a mut Vec<u8> {
         let Position { term, index } = self.position;

@@ -461,7 +461,10 @@ impl Saved {
         // In a herd, the firing that a client waits for goes first.
         self.calls.log_firings([Subject::Tx(txid)].into_iter(), &mut self.reconciler, cx);
         let ordinary = status::status(&mut self.reconciler, (txid, viewer), cx)?;
-        Ok(self.later_armed_status((txid, viewer), ordinary.as_ref(), cx)?.or(ordinary))
+        match self.later_armed_status((txid, viewer), ordinary.as_ref(), cx)?.or(ordinary) {
+            None => self.reconciler.records.store.check_may_deny(txid, viewer).map(|()| None),
+            found => Ok(found),
+        }
     }
 
     /// Keeps a question while the firing or the climb in its `answer` is being written, and returns whether it has.

@@ -61,6 +61,11 @@ pub trait Log {
         false
     }
 
+    /// Whether a witness has seen a commit that this member lacks, and that no other is about to give it.
+    fn is_behind_witness(&self) -> bool {
+        false
+    }
+
     /// Appends an entry, and returns its index. `None` if nothing was logged.
     fn propose(&mut self, entry: Vec<u8>) -> Option<u64>;
 

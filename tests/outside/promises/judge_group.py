@@ -2,6 +2,8 @@
 from history import NEVER, Call, History, Report
 from judge_calls import OPEN, Replies
 from judge_pools import TEN_SECONDS
+from rules import FAUCET
+from txs import P2WPKH
 
 SETTLING_S = 2  # A climb that was committed just before may still be on its way.
 ALONE_S = 8  # A member has been without a leader for 10 s before it outbids a rival.
@@ -10,7 +12,7 @@ NOTICING_S = 5  # For an election, or for a gateway to miss its members.
 
 def judge_group(history: History, report: Report, replies: Replies) -> None:
     if history.is_group:
-        judge_climbs(history, report)
+        judge_climbs(history, report, replies)
         judge_commits(history, report, replies)
         judge_outages(history, report)
         for line in history.of["status"]:
@@ -49,8 +51,23 @@ def has_had_a_leader(history: History, n: int, start: float, end: float) -> bool
     return not lacks_a_majority(history, start, end) and any(history.timeline.ever("talks", (n, it), start, end) for it in history.backends if it != n)
 
 
-def judge_climbs(history: History, report: Report) -> None:
-    """A member that can have no leader climbs no ladder, except to the top, or for a rival once 10 s have passed."""
+def highest_for_rivals(history: History, replies: Replies, call: Call, start: float, end: float) -> int:
+    """The highest rung that a member which has long had no leader may show for a rival of that time, or -1."""
+    world, own = history.world, history.world.lineage(call.rungs)
+    rivals = {rival for txid in own for rival in world.rivals(txid)} - set(own)
+    keys = {(txid, vout) for rung in call.rungs for txid, vout in world.txs[rung].spends if txid == FAUCET or world.txs[txid].outs[vout][1] == P2WPKH}
+    # Only its wallet can spend a rung's key. Unless the others have stopped, they may have taken that bump.
+    beatable = [it for it in rivals if keys.isdisjoint(world.txs[it].spends) or lacks_a_majority(history, end - SETTLING_S, end)]
+    if not any(replies.held_at(builder, it, start - TEN_SECONDS, end, False) for it in beatable for builder in history.builders):
+        return -1
+    doomed = [tx for tx in world.txs.values() if not rivals.isdisjoint(world.lineage([tx.id]))]
+    vsize = sum(world.txs[txid].vsize for txid in world.lineage(call.rungs[:1]))
+    enough = max(sum(tx.fee for tx in doomed), max(tx.fee / tx.vsize for tx in doomed) * vsize) + vsize
+    return next((at for at, rung in enumerate(call.rungs) if replies.roomy and world.txs[rung].fee >= enough), len(call.rungs) - 1)
+
+
+def judge_climbs(history: History, report: Report, replies: Replies) -> None:
+    """A member that can have no leader climbs no ladder, except to the top, or past a rival once 10 s have passed."""
     first_seen: dict[tuple[int, str], tuple[dict, str]] = {}
     for line in history.of["status"]:
         for row in line["rows"] if line["n"] in history.backends else ():
@@ -64,8 +81,9 @@ def judge_climbs(history: History, report: Report) -> None:
                 first_seen[line["n"], row["id"]] = line, row["txs"][-1]
                 continue
             rungs = calls[0].rungs
-            has_rival = any(set(history.world.rivals(txid)) - set(rungs) for txid in history.world.lineage(rungs))
-            may_outbid = has_rival and not has_had_a_leader(history, line["n"], line["u"] - ALONE_S, line["u"])
+            is_alone = not has_had_a_leader(history, line["n"], line["u"] - ALONE_S, line["u"])
+            may_outbid = (is_alone and row["txs"][-1] in rungs[rungs.index(shown) + 1:]
+                          and rungs.index(row["txs"][-1]) <= highest_for_rivals(history, replies, calls[0], before["t"], line["u"]))
             if may_outbid:
                 first_seen[line["n"], row["id"]] = before, row["txs"][-1]
             report.judge("no-leader-no-climb", may_outbid or row["txs"][-1] in (*rungs[: rungs.index(shown) + 1], rungs[-1]), "climbed",

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 const FILE: &str = "runs";
 /// A copy from before so many starts is no longer known to be included.
 const MAX_RUNS: usize = 1_024;
+/// Marks a run of the file that counts only for the witness. No name has this bit.
+const VOID: u64 = 1 << 63;
 
 /// All that one run had saved by a position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,9 @@ pub(crate) struct Runs {
     known: Mutex<Vec<Reach>>,
     /// What the file had at the start.
     found: Vec<Reach>,
+    /// Those runs, if this start has voided them for a loss that they had already. The witness names one
+    /// until it is written, and a start that ends before that has lost nothing more.
+    void: Mutex<Vec<Reach>>,
     /// Whether the disk has refused the file since this run began.
     is_unwritten: AtomicBool,
     /// The file's last run, to which the next start will credit all that the store has.
@@ -70,13 +75,21 @@ impl Runs {
             is_damaged.then_some(Reach::FORGOTTEN).into_iter().chain([Reach::unnamed(0)]).collect()
         });
         let last_written = known.last().map_or(0, |last| last.run).into();
-        let (dir, found) = (dir.into(), known.clone());
-        Self { dir, known: known.into(), found, is_unwritten: false.into(), last_written }
+        let found = Vec::from_iter(known.iter().map(|it| Reach { run: it.run & !VOID, ..*it }));
+        let known = Vec::from_iter(known.into_iter().filter(|it| it.run & VOID == 0));
+        let (dir, void) = (dir.into(), Mutex::default());
+        Self { dir, known: known.into(), found, void, is_unwritten: false.into(), last_written }
     }
 
     /// Begins a run on a store that is at `position`, and that is incomplete if it has `lost_at`.
     pub(super) fn begin(&self, position: u64, lost_at: Option<u64>) {
         let mut known = self.known();
+        if lost_at.is_some_and(|at| known.contains(&Reach::lost(at))) {
+            let mut void = Vec::from_iter(self.found.iter().filter(|it| !it.is_lost()).copied());
+            void.last_mut().into_iter().for_each(|last| last.position = position);
+            void.iter_mut().for_each(|it| it.run |= VOID);
+            *lock(&self.void) = void.split_off(void.len().saturating_sub(MAX_RUNS));
+        }
         match known.last_mut() {
             // A log that is behind where the last run began is not the one that the file is about.
             Some(last) if lost_at.is_none() && last.position <= position => {
@@ -149,10 +162,11 @@ impl Runs {
     }
 
     pub(super) fn write(&self) -> io::Result<()> {
-        let (dir, mut known) = (self.dir.lock().expect("a panic ends the process"), self.known());
+        let (dir, mut known) = (lock(&self.dir), self.known());
         let surplus = known.len().saturating_sub(MAX_RUNS);
         known.drain(..surplus);
-        let (json, last) = (serde_json::to_vec(&*known)?, known.last().map_or(0, |last| last.run));
+        let json = serde_json::to_vec(&[&lock(&self.void)[..], &known].concat())?;
+        let last = known.last().map_or(0, |last| last.run);
         drop(known);
         if dir.recall(FILE).is_none_or(|written| written != json) {
             dir.remember(FILE, &json)?;
@@ -162,11 +176,37 @@ impl Runs {
     }
 
     fn known(&self) -> MutexGuard<'_, Vec<Reach>> {
-        self.known.lock().expect("a panic ends the process")
+        lock(&self.known)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the process")
 }
 
 fn new_run() -> Reach {
     let name = getrandom::u64().expect("the node has drawn random numbers before");
     Reach { run: name >> 11, position: 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn starts_that_end_before_the_witness_is_written_lose_an_incomplete_store_nothing_more() {
+        let path = tempfile::tempdir().unwrap();
+        let dir = Arc::new(DataDir::lock(path.path()).unwrap());
+        let start = |position| {
+            let runs = Runs::new(dir.clone());
+            runs.begin(position, Some(5));
+            runs
+        };
+        let seen = start(10).written_at(20);
+        for _ in 0..3 {
+            let runs = start(20);
+            assert!(!runs.lacks(seen, 20) && runs.lacks(Reach { position: 21, ..seen }, 20));
+            assert!(matches!(runs.at(20)[..], [lost, _] if lost == Reach::lost(5)));
+        }
+    }
 }

@@ -37,6 +37,10 @@ pub(super) struct Doubt {
     woke_at: Moment,
     /// When it last had news of the network.
     heard_at: Moment,
+    /// Since when it has heard most builders without a [`SILENCE`], if it does.
+    online_since: Option<Moment>,
+    /// When it last had a leader, or a member that acts for it.
+    in_group_at: Moment,
     /// The end of its last wait after a block.
     listens_until: Moment,
     /// The height that deadlines were last compared with.
@@ -53,6 +57,8 @@ impl Doubt {
             relieved_until: now,
             woke_at: now,
             heard_at: now,
+            online_since: None,
+            in_group_at: now,
             listens_until: now,
             height: 0,
             told: Restraint::All,
@@ -94,12 +100,19 @@ impl Member {
             left = left.saturating_sub(PATIENCE / 4).max(left.min(FULL_TURN));
         }
         (self.doubt.token, self.doubt.waits_until) = (Some(self.reads.issue()), now + left);
-        self.now = now;
+        (self.now, self.doubt.online_since) = (now, None);
     }
 
-    /// The node has heard from a builder. After a silence that counts as a start, if it has lost its group.
-    pub fn handle_news(&mut self) {
+    /// The node has heard from a builder, and now `hears_most` of them or not.
+    pub fn handle_news(&mut self, hears_most: bool) {
+        self.note_news();
+        self.doubt.online_since = hears_most.then(|| self.doubt.online_since.unwrap_or(self.now));
+    }
+
+    /// After a silence that counts as a start, if it has lost its group.
+    fn note_news(&mut self) {
         let heard_at = std::mem::replace(&mut self.doubt.heard_at, self.now);
+        self.doubt.online_since.take_if(|_| self.now > heard_at + SILENCE);
         if self.now > heard_at + SILENCE && self.has_lost_group() {
             self.doubt.waits_until = self.now + PATIENCE;
         }
@@ -107,8 +120,11 @@ impl Member {
 
     /// The node has a new tip, and the state has yet to act on it.
     pub fn handle_block(&mut self) {
-        self.handle_news();
-        let may_have_missed = self.has_lost_group() && !self.misses_nothing();
+        self.note_news();
+        // An outage that has lasted so long would have shown.
+        let alone_since = self.doubt.online_since.map(|since| since.max(self.doubt.in_group_at));
+        let is_alone = alone_since.is_some_and(|since| self.now > since + SILENCE);
+        let may_have_missed = self.has_lost_group() && !is_alone && !self.misses_nothing();
         // Blocks in a row must not keep a sole survivor waiting for ever.
         if self.now >= self.doubt.listens_until + AFTER_BLOCK && may_have_missed {
             self.doubt.listens_until = self.now + AFTER_BLOCK;
@@ -136,6 +152,9 @@ impl Member {
     }
 
     pub(super) fn review_doubt(&mut self) {
+        if !self.has_lost_group() {
+            self.doubt.in_group_at = self.now;
+        }
         if self.is_sure() {
             (self.doubt.waits_until, self.doubt.relieved_until) = (self.now, self.now);
         } else if !self.is_caught_up() && self.hears_one_in_step() {

@@ -11,8 +11,7 @@ use raft::eraftpb::Entry;
 use raft::{GetEntriesContext, Storage};
 
 use super::Member;
-use crate::eras::{Position, era_of};
-use crate::eras::{read_position, write_position};
+use crate::eras::{Position, era_of, read_position, write_position};
 use crate::message::{read_entries, write_entry};
 use crate::{GroupId, Level};
 

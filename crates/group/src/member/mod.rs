@@ -7,6 +7,7 @@ mod leading;
 mod lending;
 mod levelling;
 mod receiving;
+mod refounding;
 mod reporting;
 mod returning;
 mod storing;

@@ -157,7 +157,7 @@ impl Member {
         Some(if present.len() < self.sessions.majority() {
             GroupTrouble::NoMajority
         } else if restarted.is_empty() || silent.is_empty() {
-            GroupTrouble::NoLeader
+            self.founder().map_or(GroupTrouble::NoLeader, GroupTrouble::NoLog)
         } else {
             GroupTrouble::Stalled { restarted, silent }
         })

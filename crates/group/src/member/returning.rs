@@ -32,6 +32,9 @@ enum Stage {
 impl Member {
     /// Takes the operator's word that this member's disk is not old, and goes on without those that are silent.
     pub fn resume(&mut self) -> Result<(), ResumeError> {
+        if let Some(founder) = self.founder() {
+            return self.refound(founder);
+        }
         let term = self.recovery.resume(&self.sessions, self.writer.last, self.now)?;
         tracing::warn!("going on without the silent members, on the operator's word");
         let term = new_era(term.max(self.term()), self.random.random());

@@ -31,7 +31,7 @@ impl Member {
             return Some(Verdict::Foreign);
         }
         let log = self.log();
-        if log.lineage.includes((seen.run, seen.position.index), self.state.applied)? {
+        if self.includes(seen)? {
             return Some(Verdict::Included);
         }
         let others = self.sessions.others.iter();
@@ -47,6 +47,22 @@ impl Member {
             may_come |= !is_done;
         }
         (gives_up || !may_come).then_some(Verdict::Older)
+    }
+
+    /// Whether a witness shows that it lacks a commit, and no member that it hears is known to have that. It need not have
+    /// caught up.
+    pub fn is_behind_witness(&self) -> bool {
+        let others = self.sessions.others.iter();
+        let heard = others.filter_map(|it| it.preface.seen.zip(it.report_at(self.now)));
+        let own = self.sessions.seen.map(|seen| (seen, self.last()));
+        heard.map(|(seen, report)| (seen, report.last.max(self.last()))).chain(own).any(
+            |(seen, last)| match self.judge(seen, false) {
+                Some(verdict) => matches!(verdict, Verdict::Older | Verdict::Foreign),
+                None if self.is_caught_up() => self.includes(seen) == Some(false),
+                None if self.generation().is_some_and(|it| it.follows(seen.generation)) => false,
+                None => self.group_id() != Some(seen.id) || seen.is_beyond(last),
+            },
+        )
     }
 
     /// Takes a witness that accuses the log, and whose member has gone silent before it could say so. Only a leader does.
@@ -94,6 +110,10 @@ impl Member {
             }
         }
         self.generation().inspect(|generation| self.raise_generation(*generation));
+    }
+
+    fn includes(&self, seen: Reach) -> Option<bool> {
+        self.log().lineage.includes((seen.run, seen.position.index), self.state.applied)
     }
 
     /// The highest that any member of this very group has told of.

@@ -61,6 +61,10 @@ impl Log for Group {
         self.member.left_out().is_some()
     }
 
+    fn is_behind_witness(&self) -> bool {
+        self.member.is_behind_witness()
+    }
+
     fn propose(&mut self, entry: Vec<u8>) -> Option<u64> {
         self.member.propose(entry).ok()
     }

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use ferro_chain::{BlockHash, ChainView, InvalidateError, Script};
-use ferro_node::{BlockCall, BlockRefusal, Call, LadderSubmission, Reply};
+use ferro_chain::wallet::{TxBuilder, Utxo};
+use ferro_chain::{BlockHash, ChainView, InvalidateError, Script, Tx};
+use ferro_node::{
+    AbandonError, Arming, BlockCall, BlockRefusal, Call, LadderSubmission, Reply, SavedReply,
+    Submission,
+};
 
 use crate::fallback::run_ms;
 use crate::ladders::world::World;
@@ -424,4 +428,36 @@ fn a_ladder_that_climbed_on_a_read_only_disk_stays_up_after_a_restart() {
 fn a_ladder_stays_up_although_its_node_dies_while_the_climb_is_being_written() {
     let rung = rung_after_a_restart_with(|disk| disk.delay = Duration::from_secs(6));
     assert_eq!(rung, Some(2), "known bug rung-is-lost-on-a-disk-that-takes-nothing");
+}
+
+#[test]
+fn a_call_in_doubt_is_not_denied_while_a_kill_could_bring_it_back() {
+    let spend = |coin| TxBuilder::new([coin]).fee_sat(1_000).build();
+    let (tx, other) = (spend(Utxo::genesis(1)), spend(Utxo::genesis(2)));
+    let justice = spend(Utxo::of(&other, 0));
+    let is_denied = |rig: &mut Rig, tx: &Tx| {
+        let status = call(rig, RELAY, Call::PackageStatus(tx.txid()));
+        let ending = call(rig, RELAY, Call::Abandon(tx.txid()));
+        let is_unknown =
+            matches!(ending, Reply::Saved(SavedReply::Abandoned(Err(AbandonError::Unknown))));
+        assert_eq!(matches!(status, Reply::PackageStatus(None)), is_unknown, "{ending:?}");
+        is_unknown
+    };
+    for (tx, is_armed) in [(tx, false), (justice, true)] {
+        let ((mut rig, _), txs) = (pair(), vec![tx.clone()]);
+        let request = match is_armed {
+            true => Call::Arm(Arming { txs, ladder: None, funding: None, rung_is_goal: false }),
+            false => Call::Submit(Submission { txs, max_feerate: None, by_courier: true }),
+        };
+        rig.hosts[RELAY].saved.health = Health::InDoubt;
+        assert!(matches!(call(&mut rig, RELAY, request), Reply::Saved(SavedReply::InDoubt(_))));
+        assert_eq!([&tx, &other].map(|tx| is_denied(&mut rig, tx)), [false, true]);
+        rig.hosts[RELAY].saved.health = Health::Sound;
+        run_ms(&mut rig, 1_500);
+        assert!(is_denied(&mut rig, &tx));
+        rig.kill(RELAY, 0);
+        rig.start(RELAY);
+        run_ms(&mut rig, 3_000);
+        assert!(is_denied(&mut rig, &tx));
+    }
 }

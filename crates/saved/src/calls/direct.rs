@@ -45,7 +45,7 @@ enum Pending {
     Save(Ticket, Box<Saving>),
     /// Deletes the records of a package that the pool refused after its write. The refusal promises that
     /// nothing is saved, so it waits. If they cannot be deleted, the call is in doubt.
-    Undo(CallId, Box<Reply>, Entries),
+    Undo(Box<Reply>, Box<Saving>),
     /// Deletes records that were drafted too early, so that their call can start again.
     Retract(Ticket, Box<Saving>),
     Ancestor(CallId),
@@ -140,22 +140,22 @@ impl Calls {
                 self.advance([(ticket, Step::Finish(saving))], reconciler, cx)
             }
             (Pending::Save(ticket, saving), Err(error)) => {
-                self.fail(*saving, error, reconciler, cx);
+                self.fail(saving, error, reconciler, cx);
                 self.leave(ticket, reconciler, cx);
             }
             (Pending::Ancestor(id), result) => {
                 let saved = |()| Reply::Imported(ImportOutcome::Saved);
                 self.replies.push_back((id, result.map_or_else(Reply::StorageFailed, saved)));
             }
-            (Pending::Undo(id, reply, _), Ok(())) => self.replies.push_back((id, *reply)),
-            (Pending::Undo(id, _, entries), Err(error)) => {
-                self.doubt(id, &entries, &error, reconciler, cx)
+            (Pending::Undo(reply, saving), Ok(())) => {
+                self.replies.push_back((saving.call.id, *reply))
             }
+            (Pending::Undo(_, saving), Err(error)) => self.doubt(&saving, &error, reconciler, cx),
             (Pending::Retract(ticket, saving), Ok(())) => {
                 self.advance([(ticket, Step::Judge(saving.call))], reconciler, cx)
             }
             (Pending::Retract(ticket, saving), Err(error)) => {
-                self.doubt(saving.call.id, &saving.entries, &error, reconciler, cx);
+                self.doubt(&saving, &error, reconciler, cx);
                 self.leave(ticket, reconciler, cx);
             }
         }
@@ -234,7 +234,7 @@ impl Calls {
         }
         if let Some(halt) = self.line.halt_of(ticket) {
             self.writing.remove(&saving.entries);
-            self.undo(saving.call.id, halt.reply(), saving.entries, reconciler, cx);
+            self.undo(halt.reply(), saving, reconciler, cx);
             return true;
         }
         // Pairing gives a call members that it has not claimed, so the line may have let a rival by.
@@ -275,7 +275,7 @@ impl Calls {
         self.writing.remove(&saving.entries);
         match verdict {
             Ok(reply) => self.take_effect((*saving, written), reply, reconciler, cx),
-            Err(refusal) => self.undo(saving.call.id, *refusal, saving.entries, reconciler, cx),
+            Err(refusal) => self.undo(*refusal, saving, reconciler, cx),
         }
         true
     }
@@ -342,16 +342,16 @@ impl Calls {
     /// Ends a call whose write has failed.
     fn fail(
         &mut self,
-        Saving { call, entries, revisions, .. }: Saving,
+        saving: Box<Saving>,
         error: StorageError,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) {
-        self.writing.remove(&entries);
-        let (id, failure) = (call.id, failure_of(&call.request));
+        self.writing.remove(&saving.entries);
+        let (id, failure) = (saving.call.id, failure_of(&saving.call.request));
         match error {
-            _ if revisions > 0 => self.undo(id, failure(error), entries, reconciler, cx),
-            StorageError::InDoubt(_) => self.reply(id, Reply::InDoubt(error), cx),
+            _ if saving.revisions > 0 => self.undo(failure(error), saving, reconciler, cx),
+            StorageError::InDoubt(_) => self.doubt(&saving, &error, reconciler, cx),
             StorageError::Failed(_) | StorageError::Full(_) => self.reply(id, failure(error), cx),
         }
     }
@@ -388,32 +388,29 @@ impl Calls {
 
     fn undo(
         &mut self,
-        id: CallId,
         mut reply: Reply,
-        entries: Entries,
+        saving: Box<Saving>,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) {
         // The calls that waited for this one go on now, and may be its children.
-        self.note_reply(id, &mut reply, cx);
-        let write = delete(&entries, reconciler);
-        self.direct.pending.push_back((write, Pending::Undo(id, Box::new(reply), entries)));
+        self.note_reply(saving.call.id, &mut reply, cx);
+        let write = delete(&saving.entries, reconciler);
+        self.direct.pending.push_back((write, Pending::Undo(Box::new(reply), saving)));
     }
 
     /// Answers a call whose records cannot be deleted for now, and that a start would find.
     fn doubt(
         &mut self,
-        id: CallId,
-        entries: &[Entry],
+        Saving { call, draft, entries, .. }: &Saving,
         error: &StorageError,
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) {
-        entries
-            .iter()
-            .flat_map(Entry::keys)
-            .for_each(|key| reconciler.records.store.delete_later(key));
-        self.reply(id, Reply::InDoubt(StorageError::InDoubt(error.to_string())), cx);
+        let (store, record) = (&mut reconciler.records.store, &draft.body.record);
+        entries.iter().flat_map(Entry::keys).for_each(|key| store.delete_later(key));
+        store.doubt(record.submitted_txs().map(|tx| (tx.txid(), record.submitter)));
+        self.reply(call.id, Reply::InDoubt(StorageError::InDoubt(error.to_string())), cx);
     }
 }
 

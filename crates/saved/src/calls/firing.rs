@@ -50,16 +50,19 @@ pub(crate) enum Standing {
 }
 
 impl Calls {
-    /// Does nothing if it has been done before, or if a later call has ended the record.
-    pub(crate) fn fire(&mut self, fired: Fired, reconciler: &mut Reconciler, cx: &mut Context<'_>) {
+    /// Does nothing if it has been done before, or if a later call has ended the record. If it fails, it must be done again.
+    pub(crate) fn fire(
+        &mut self,
+        fired: Fired,
+        reconciler: &mut Reconciler,
+        cx: &mut Context<'_>,
+    ) -> Result<(), StorageError> {
         let timestamp = reconciler.records.store.stamps.take(cx.clock);
         let saved = fired.bodies(timestamp, reconciler, cx).and_then(|bodies| {
             bodies.into_iter().try_for_each(|body| save_and_offer(body, reconciler, cx))
         });
-        if let Err(error) = saved {
-            tracing::error!(%error, "an armed package cannot be offered");
-        }
         self.hand_in_soon();
+        saved.inspect_err(|error| tracing::error!(%error, "an armed package cannot be offered"))
     }
 
     /// Whether a call that this member has proposed or parked is about to end an armed record that could outbid it.

@@ -33,6 +33,8 @@ pub(super) const BARE_VERSION: u8 = 5;
 pub(crate) const FIRST_SHARED_KEY: u64 = 1 << 63;
 /// Holds the startup index. It is odd, like the key of a record state.
 pub(crate) const STARTUP_INDEX_KEY: u64 = u64::MAX;
+/// Never has a value. Deleting it is a write that changes nothing.
+pub(crate) const UNUSED_KEY: u64 = u64::MAX - 4;
 /// On a group's member, holds the index of the last entry whose effects the disk has.
 pub(crate) const APPLIED_KEY: u64 = u64::MAX - 2;
 /// More members than a package may have, and few enough to count in a byte.

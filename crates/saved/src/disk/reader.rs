@@ -62,7 +62,8 @@ pub struct MemorySaved {
     spares: Mutex<BTreeMap<u64, Vec<u8>>>,
     changes: AtomicU64,
     ceiling: AtomicU64,
-    failing_reads: Mutex<u64>,
+    /// How many reads succeed first, and how many then fail.
+    failing_reads: Mutex<(u64, u64)>,
     is_full: Mutex<bool>,
     incomplete: Mutex<Option<Incomplete>>,
 }
@@ -104,7 +105,12 @@ impl MemorySaved {
 
     /// Makes the next so many reads of a value fail.
     pub fn fail_reads(&self, count: u64) {
-        *lock(&self.failing_reads) = count;
+        self.fail_reads_after(0, count);
+    }
+
+    /// The same after so many that are `spared`.
+    pub fn fail_reads_after(&self, spared: u64, count: u64) {
+        *lock(&self.failing_reads) = (spared, count);
     }
 
     /// Sets what [`SavedReader::is_full`] says.
@@ -130,8 +136,10 @@ impl FromIterator<(u64, Vec<u8>)> for MemorySaved {
 
 impl SavedReader for MemorySaved {
     fn get(&self, key: u64) -> Result<Option<Vec<u8>>, StorageError> {
-        let mut failing = lock(&self.failing_reads);
-        if *failing > 0 {
+        let (spared, failing) = &mut *lock(&self.failing_reads);
+        if *spared > 0 {
+            *spared -= 1;
+        } else if *failing > 0 {
             *failing -= 1;
             return Err(StorageError::Failed("the disk cannot be read".into()));
         }

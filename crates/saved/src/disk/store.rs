@@ -12,13 +12,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use ferro_chain::Txid;
 use ferro_group::Applied;
 use ferro_wire::{Clock, Moment, Reader};
 
 use super::SavedReader;
-use super::format::{APPLIED_KEY, FIRST_SHARED_KEY, Serial};
+use super::format::{APPLIED_KEY, FIRST_SHARED_KEY, Serial, UNUSED_KEY};
 use crate::stamps::Stamps;
-use crate::{StorageError, Write, WriteId};
+use crate::{StorageError, Submitter, Write, WriteId};
 
 /// Submissions share the disk with background writes, so a block that ends 100,000 records is
 /// written in pieces, one at a time.
@@ -48,6 +49,8 @@ pub(crate) struct Store {
     /// Those for which none has ended.
     unsafe_climbs: BTreeSet<u64>,
     deletions: BTreeSet<u64>,
+    /// Those of the failed calls that a start could still find. A disk that fails so takes no more.
+    doubted: BTreeSet<(Txid, Submitter)>,
     writing: Option<BackgroundWrites>,
     not_before: Moment,
     writes: VecDeque<Write>,
@@ -90,6 +93,7 @@ impl Store {
             new_climbs: BTreeSet::new(),
             unsafe_climbs: BTreeSet::new(),
             deletions: BTreeSet::new(),
+            doubted: BTreeSet::new(),
             writing: None,
             not_before: Moment::START,
             writes: VecDeque::new(),
@@ -201,6 +205,24 @@ impl Store {
         self.deletions.insert(key);
     }
 
+    /// A call with these txids has failed, and may be on the disk until a later write and every deletion are.
+    pub fn doubt(&mut self, txids: impl Iterator<Item = (Txid, Submitter)>) {
+        self.doubted.extend(txids);
+        self.delete_later(UNUSED_KEY);
+    }
+
+    /// Fails if `viewer` must not be told that nothing has this txid.
+    pub fn check_may_deny(
+        &self,
+        txid: Txid,
+        viewer: Option<Submitter>,
+    ) -> Result<(), StorageError> {
+        match self.doubted.iter().any(|(it, owner)| *it == txid && owner.is_shown_to(viewer)) {
+            true => Err(StorageError::InDoubt("a call with this txid has yet to be undone".into())),
+            false => Ok(()),
+        }
+    }
+
     pub fn start_background_writes(&mut self, now: Moment) {
         if self.poll_timeout() > now {
             return;
@@ -273,6 +295,9 @@ impl Store {
             }
         }
         background.deletions.iter().for_each(|key| _ = self.deletions.remove(key));
+        if self.deletions.is_empty() {
+            self.doubted.clear();
+        }
         false
     }
 

@@ -24,7 +24,7 @@ fn package(tx: &Tx, armed_at: u64) -> Fired {
 
 impl Rig {
     fn fire(&mut self, fired: Fired) {
-        self.with(|saved, cx| saved.calls.fire(fired, &mut saved.reconciler, cx));
+        self.with(|saved, cx| saved.calls.fire(fired, &mut saved.reconciler, cx)).unwrap();
     }
 
     fn is_settled(&mut self, fired: &Fired) -> bool {

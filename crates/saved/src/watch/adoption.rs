@@ -25,6 +25,8 @@ const ROWS_PER_NOTE: usize = 1_024;
 const BYTES_PER_NOTE: usize = 256 << 10;
 /// A note may be lost, so one that has had no effect is sent again after this long.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// In place of the last serial that an amendment lifts, it asks for a fence.
+const FENCE: u64 = u64::MAX;
 
 #[derive(Default)]
 pub(super) struct Adoption {
@@ -57,7 +59,8 @@ impl Note {
         let amendment =
             Amendment { doubts: hold.doubted, releases: hold.released, lifts: hold.fenced };
         let mut change = WatchChange::copy(items.split_off(1));
-        change.steps.push_back(Step::Amend(amendment));
+        let fences = amendment.lifts == FENCE;
+        change.steps.push_back(if fences { Step::Fence } else { Step::Amend(amendment) });
         Ok((change, last_serial))
     }
 
@@ -130,6 +133,11 @@ impl Adoption {
         if let Ok(noted) = noted_end(table, &records.store) {
             self.unnoted = Some(noted.map_or(0, |row| row.serial));
         }
+        match owes_fence(table, &records.store) {
+            Ok(false) => {}
+            Ok(true) => return vec![start_of(Amendment { lifts: FENCE, ..Amendment::default() })],
+            Err(_) => return Vec::new(),
+        }
         let own = table.slots.members_from(RowSlot(0)).take_while(|slot| table.is_own(*slot));
         let (mut items, mut bytes, mut class) = (Vec::new(), 0, None);
         for slot in Vec::from_iter(own.take(ROWS_PER_NOTE)) {
@@ -159,13 +167,42 @@ impl Adoption {
     }
 }
 
+/// Whether the member refused new states as a stand-in, and the log has yet to hear of that.
+fn owes_fence(table: &Table, store: &Store) -> Result<bool, StorageError> {
+    let fenced = table.holds.iter().filter(|(slot, hold)| table.is_own(**slot) && hold.fenced > 0);
+    for (slot, _) in fenced.filter(|_| !table.is_fenced()) {
+        if let Some(row) = read::<Row>(Key::Row(*slot), store)?
+            && !is_known((*slot, &row), table, store)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The log's entries up to this index had the row, if it came from one.
+fn known_index(slot: RowSlot, table: &Table) -> u64 {
+    if slot >= table.own.logged_from { table.own.shared_index } else { 0 }
+}
+
+/// Whether the log has had this own row, by a shared entry or an earlier hand-over.
+fn is_known(
+    (slot, row): (RowSlot, &Row),
+    table: &Table,
+    store: &Store,
+) -> Result<bool, StorageError> {
+    let known = known_index(slot, table);
+    let is_handed_over = |end: Row| known == 0 && row.serial < end.serial && row.stamp < end.stamp;
+    Ok(row.judged_at < known || noted_end(table, store)?.is_some_and(is_handed_over))
+}
+
 /// Whether a row has been removed. An own one is also needless if the log has it, has had it, or has its abandonment.
 pub(super) fn is_needless(
     (slot, row): (RowSlot, &Row),
     table: &Table,
     records: &Records,
 ) -> Result<bool, StorageError> {
-    let (Own { logged_from, shared_index, .. }, store) = (table.own, &records.store);
+    let store = &records.store;
     let is_removed = table.is_removed(row, store)?;
     if is_removed || !table.is_own(slot) {
         return Ok(is_removed);
@@ -174,18 +211,16 @@ pub(super) fn is_needless(
     if matches!(row.item, Item::Hold(_)) {
         return Ok(table.closes.members_from(RowSlot(0)).take(1).all(|it| !table.is_own(it)));
     }
-    let known = if slot >= logged_from { shared_index } else { 0 };
-    let is_handed_over = |end: Row| known == 0 && row.serial < end.serial && row.stamp < end.stamp;
+    let known = known_index(slot, table);
     let is_logged = |(slot, copy): &(RowSlot, Row)| {
         // A slot's mark goes by its sequence alone.
         let is_mark = row.item.is_tombstone() && row.item.claim().is_some();
         !table.is_own(*slot)
             && if is_mark { copy.item == row.item } else { copy.stamp >= row.stamp }
     };
-    Ok(row.judged_at < known
+    Ok(is_known((slot, row), table, store)?
         || matches!(row.item, Item::HandOver(_))
         || table.copies_of(&row.item, store)?.iter().any(is_logged)
-        || noted_end(table, store)?.is_some_and(is_handed_over)
         || row
             .item
             .armed()

@@ -233,6 +233,11 @@ impl Changes {
         matches!(self.under_way, Some(UnderWay { way: Way::Written(id, _), .. }) if id == write)
     }
 
+    /// What that write arms.
+    pub fn txids_under_way(&self) -> impl Iterator<Item = (Txid, Submitter)> {
+        self.under_way.iter().flat_map(|change| change.txids.iter().copied())
+    }
+
     /// That write has ended. `apply` changes the table.
     pub fn handle_written<'a>(
         &mut self,

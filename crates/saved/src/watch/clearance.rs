@@ -1,6 +1,7 @@
 //! Holds back a row that [claims a slot](super::claims) until it is sure that no higher sequence has ended it.
 //!
-//! Any other row fires at each member, since a late justice loses more than a needless one. An old state loses the whole
+//! Any other row fires at each member, since a late justice loses more than a needless one. A close does not while
+//! the member is [known to be old](crate::Log::is_behind_witness). An old state loses the whole
 //! channel. So it fires only if it is not [held](super::holds), and in a group only at the leader, once a majority has
 //! said after the row came due that it still leads. Its slot is first [marked](super::shown), for the next leader or the
 //! next start to find.
@@ -109,7 +110,7 @@ impl Clearance {
             return;
         }
         self.next_at = cx.clock.now + PERIOD;
-        self.due.retain(|slot, _| table.claimants.contains(*slot) && !table.fired.contains(*slot));
+        self.due.retain(|slot, _| table.closes.contains(*slot) && !table.fired.contains(*slot));
         if !is_sure(reconciler, cx) {
             return self.asked.clear();
         }

@@ -322,6 +322,9 @@ impl Watcher {
         if result.is_ok() && changes.has_urgent() {
             waking.clearance.handle_marked();
         }
+        if matches!(result, Err(StorageError::InDoubt(_))) {
+            store.doubt(changes.txids_under_way());
+        }
         changes.handle_written(result, |Judged(entry, replaced)| {
             entry.apply(replaced, (table, scan, removals), store, chain);
             table

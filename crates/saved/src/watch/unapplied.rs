@@ -119,7 +119,7 @@ fn fire_if_due(
     fired.twins.extend(parents.borrowed);
     let standing = fired.standing(reconciler, cx).ok()?;
     if standing == Standing::Needed {
-        calls.fire(fired, reconciler, cx);
+        calls.fire(fired, reconciler, cx).ok()?;
     }
     Some(standing)
 }

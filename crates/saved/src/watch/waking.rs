@@ -161,7 +161,7 @@ impl Waking {
             }
             Standing::Ended(ending) => Some(ending),
             Standing::Settled => None,
-            // Its firing has failed, or a member has dropped its parked record for the log's earlier copy.
+            // A member has dropped its parked record for the log's earlier copy.
             Standing::Needed if table.fired.contains(slot) => {
                 table.fired.remove(slot);
                 table.ending.remove(slot);
@@ -233,7 +233,7 @@ impl Waking {
                     fired.fuse.start = count_start((&arming, armed), &parents, cx);
                 }
                 fired.twins.extend(parents.borrowed);
-                parts.calls.fire(fired, parts.reconciler, cx);
+                parts.calls.fire(fired, parts.reconciler, cx)?;
                 parts.table.ending.insert(slot);
                 parts.table.fired.insert(slot);
                 return Ok(());
@@ -261,7 +261,13 @@ impl Waking {
     ) -> bool {
         let Some((armed, shown)) = row.item.armed().and_then(|it| Some((it, Shown::of(it)?)))
         else {
-            return true;
+            let waits = parts.table.closes.contains(slot)
+                && cx.log.as_deref().is_some_and(|log| log.is_behind_witness());
+            if waits {
+                self.clearance.clears((slot, row.serial), Trace::Nothing, false, cx);
+                self.put_off.0.insert(slot);
+            }
+            return !waits;
         };
         let (table, store) = (&*parts.table, &parts.reconciler.records.store);
         let is_marked = shown.is_written(table, store) == Ok(true)

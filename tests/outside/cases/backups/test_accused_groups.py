@@ -142,3 +142,24 @@ def replaced_member_accuses_no_group_that_has_recovered(is_copy_older: bool) -> 
         if state_that_confirms(builder) == 2:
             return None
         return f"nothing was lost, but the close did not fire, and the members' /health is {[it.health()[0] for it in members]}"
+
+
+@reporting_case
+def gateway_is_not_well_while_one_follower_accuses_its_group(is_trigger: bool) -> str | None:
+    """The group is emptied. The trigger is that one member keeps the files beside its key, and joins when another leads."""
+    with builder_and_group() as (builder, members, gateway):
+        succeeds(arm_channel(gateway, 1))
+        kept = {it: it.read_bytes() for it in members[0].dir.glob("node.key*")}
+        [member.replace_disk() for member in members]
+        [member.again().reaches(1) for member in members]
+        wait(lambda: all(map(is_healthy, [*members, gateway])), "the new group", 40)
+        members[0].stop()
+        wait(lambda: "leader" in map(role, members[1:]), "another leader")
+        if is_trigger:
+            [path.write_bytes(data) for path, data in kept.items()]
+        members[0].again().reaches(1)
+        wait(lambda: role(members[0]) == "follower" and all(is_healthy(it) != is_trigger for it in members), "the members' verdict")
+        time.sleep(2)
+        if happens(lambda: gateway.health()[0] == (503 if is_trigger else 200), 10):
+            return None
+        return f"the members' /health is {[it.health()[0] for it in members]}, and the gateway's is {gateway.health()[0]}"

@@ -202,16 +202,27 @@ fn two_parked_ladders_of_one_batch_end_as_on_a_lone_node() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug leaderless-group-waits-at-its-deadline")]
-fn a_sole_survivor_shows_the_top_rung_as_soon_as_the_deadline_calls_for_it() {
+/// The rung that the builder has just after the block that calls for the top one.
+fn rung_at_the_deadline(alone_ms: u64) -> Option<usize> {
     let (mut group, rungs) = (Group::new(31), rungs_on(&Utxo::genesis(1)));
     group.call_leader(ladder(&rungs, 4));
     group.run_ms(1_000);
     group.roles()[..2].iter().for_each(|host| group.rig.kill(*host, 0));
-    group.run_ms(5_000);
+    group.run_ms(alone_ms);
     group.mine(Vec::new());
-    assert_eq!(group.shown(&rungs), Some(7), "known bug leaderless-group-waits-at-its-deadline");
+    group.shown(&rungs)
+}
+
+#[test]
+fn a_sole_survivor_shows_the_top_rung_as_soon_as_the_deadline_calls_for_it() {
+    assert_eq!(rung_at_the_deadline(5_000), Some(7));
+}
+
+#[test]
+#[should_panic(expected = "known bug leaderless-group-waits-at-its-deadline")]
+fn a_member_that_has_just_lost_its_group_shows_the_top_rung_at_once() {
+    let rung = rung_at_the_deadline(1_000);
+    assert_eq!(rung, Some(7), "known bug leaderless-group-waits-at-its-deadline");
 }
 
 #[test]

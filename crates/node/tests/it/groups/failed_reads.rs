@@ -60,3 +60,34 @@ fn a_leader_that_cannot_read_its_records_hands_over() {
     group.run_ms(1_000);
     assert!(group.submit(&tx));
 }
+
+#[test]
+fn a_sole_survivor_fires_a_justice_whichever_of_its_reads_fails() {
+    for spared in 0..20 {
+        let (mut group, cheat) = (Group::new(33), spend(Utxo::genesis(1), 500));
+        let justice = spend(Utxo::of(&cheat, 0), 5_000);
+        // The firing must read this ended copy. The cheat then leaves every pool.
+        let txs = vec![cheat.clone(), justice.clone()];
+        group.call_leader(Call::Submit(Submission { txs, max_feerate: None, by_courier: true }));
+        group.call_leader(Call::Abandon(justice.txid()));
+        let rival = spend(Utxo::genesis(1), 50_000);
+        assert!(group.submit(&rival));
+        group.call_leader(Call::Abandon(rival.txid()));
+        group.arm(Arming {
+            txs: vec![justice.clone()],
+            ladder: None,
+            funding: None,
+            rung_is_goal: false,
+        });
+        group.run_ms(500);
+        let [leader, other, survivor] = group.roles();
+        [leader, other, survivor].into_iter().for_each(|host| group.rig.kill(host, usize::MAX));
+        group.rig.start(survivor);
+        group.run_ms(5_000);
+        group.rig.hosts[survivor].saved.reader().fail_reads_after(spared, 1);
+        group.mine(vec![cheat]);
+        group.run_ms(5_000);
+        group.rig.hosts[survivor].saved.reader().fail_reads(0);
+        assert_eq!(group.state(survivor, &justice), Some(PackageState::Pooled), "{spared}");
+    }
+}

@@ -169,3 +169,21 @@ fn a_follower_that_alone_has_the_parent_and_a_rival_fires_all_the_same() {
     group.run_ms(2_000);
     assert_eq!(group.shown(&[justice]), Some(0));
 }
+
+#[test]
+fn a_member_that_gets_the_blocks_before_the_log_agrees_on_what_a_justice_has_paid() {
+    let (mut group, cheat) = (Group::new(34), spend(Utxo::genesis(1), 500));
+    let ((justice, arming), [leader, other, away]) = (justice_of(&cheat), group.roles());
+    group.arm(arming);
+    group.run_ms(500);
+    [BUILDER, leader, other].into_iter().for_each(|host| group.rig.cut(away, host));
+    for tx in [cheat, justice] {
+        group.mine(vec![tx]);
+        group.run_ms(1_000);
+    }
+    group.rig.cuts.retain(|ends| !ends.contains(&BUILDER));
+    group.run_ms(15_000);
+    group.rig.cuts.clear();
+    group.run_ms(5_000);
+    assert_eq!(MEMBERS.map(|host| group.rig.node(host).usages(None)[0].1.fees_sat), [5_000; 3]);
+}

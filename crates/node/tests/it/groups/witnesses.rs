@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ferro_chain::genesis_outpoint;
-use ferro_node::{Claim, GroupReach, Memo, MemorySaved};
+use ferro_node::{Claim, GroupReach, Memo, MemorySaved, WatchChange};
 
 use super::*;
 
@@ -304,4 +304,60 @@ fn a_recovery_answers_for_no_other_group() {
     it.end_lock();
     it.start_all();
     assert_eq!((it.fired(), it.incomplete()), (None, MEMBERS.into()));
+}
+
+#[test]
+fn a_member_that_is_known_to_be_old_fires_no_close_without_a_slot() {
+    for (is_disk_old, count) in [(false, 1), (true, 1), (true, 2), (true, 3)] {
+        let mut it = Witnessed { group: Group::new(16), witnesses: BTreeMap::new() };
+        let cheat = spend(Utxo::genesis(2), 500);
+        let justice = spend(Utxo::of(&cheat, 0), 5_000);
+        for (tx, coin) in [(state(1), 1), (justice.clone(), 2)] {
+            let (txs, funding) = (vec![tx], Some(genesis_outpoint(coin)));
+            it.group.arm(Arming { txs, ladder: None, funding, rung_is_goal: false });
+        }
+        it.group.run_ms(500);
+        let backups = MEMBERS.map(|host| it.back_up(host));
+        if is_disk_old {
+            it.group.call_leader(Call::Watch(WatchChange::disarm_channel(genesis_outpoint(1))));
+            it.put_all_back(backups);
+        }
+        MEMBERS.into_iter().for_each(|host| it.kill(host));
+        it.end_lock();
+        it.group.mine(vec![cheat]);
+        MEMBERS[..count].iter().for_each(|host| it.start(*host));
+        it.group.run_ms(5_000);
+        assert_eq!(it.fired(), (!is_disk_old).then_some(1), "{count}");
+        assert_eq!(it.group.shown(&[justice]), Some(0), "{count}");
+        assert_eq!(it.group.rig.node(MEMBERS[0]).risk_stats(None).held, is_disk_old.into());
+    }
+}
+
+#[test]
+fn a_group_that_has_lost_every_log_goes_on_from_the_member_with_the_most() {
+    let (mut it, tx) = (Witnessed::new(17), spend(Utxo::genesis(2), 1_000));
+    let lagging = it.group.roles()[2];
+    it.kill(lagging);
+    it.arm(2);
+    assert!(it.group.submit(&tx));
+    it.group.run_ms(500);
+    it.put_all_back(MEMBERS.map(|host| [it.back_up(host)[0].clone(), BTreeMap::new()]));
+    it.start_all();
+    let trouble = it.group.rig.node(lagging).group().and_then(|status| status.trouble);
+    assert!(trouble.is_some_and(|it| it.to_string().contains("resumegroup")));
+    let resumes =
+        |host: &usize| matches!(it.group.call(*host, Call::ResumeGroup), Reply::Resumed(Ok(())));
+    let resumed = Vec::from_iter(MEMBERS.into_iter().filter(resumes));
+    assert!(resumed.len() == 1 && resumed != [lagging], "{resumed:?}");
+    it.group.run_ms(5_000);
+    assert_eq!(MEMBERS.map(|host| it.group.state(host, &tx)), [Some(PackageState::Pooled); 3]);
+    // The logs may have had more than any member had applied.
+    assert_eq!(it.incomplete(), MEMBERS);
+    it.mark_all_complete();
+    MEMBERS.into_iter().for_each(|host| it.kill(host));
+    it.end_lock();
+    it.start_all();
+    assert_eq!((it.fired(), it.incomplete()), (None, vec![]));
+    it.mark_complete(lagging, true);
+    assert_eq!(it.fired(), Some(2));
 }

@@ -121,6 +121,7 @@ impl Record {
     }
 
     pub fn end(&mut self, outcome: Presence) {
+        self.is_owed_form = false;
         if self.presence == Presence::Saved {
             let has_ended = matches!(outcome, Presence::Gone { .. } | Presence::Abandoned);
             self.owed_event = self.last_state.filter(|_| has_ended).map(|_| "ended");

@@ -43,6 +43,8 @@ pub struct Record {
     pub is_vague: bool,
     /// Whether that stays so until the next restart.
     pub has_repeat_in_doubt: bool,
+    /// Whether it is one form of a wish that is surely saved, and nothing has ended it since.
+    pub is_owed_form: bool,
     /// Whether the tip has moved since its call was made, if that was after the last check.
     pub met_new_tip: bool,
     /// The members and ancestors that the node must have on disk, with valid witnesses.

@@ -207,7 +207,9 @@ impl Records {
 
     /// The disk of saved packages was emptied.
     pub fn note_wipe(&mut self) {
-        self.all.iter_mut().for_each(|record| record.presence = Presence::gone(Cause::Wiped));
+        self.all.iter_mut().for_each(|record| {
+            (record.presence, record.is_owed_form) = (Presence::gone(Cause::Wiped), false);
+        });
         self.abandonments.clear();
         self.duties.clear();
     }

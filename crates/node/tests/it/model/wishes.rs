@@ -50,10 +50,12 @@ impl History {
         self.records.add(self.with_members(&new, old), &self.catalog);
     }
 
-    /// Some of them are in doubt, so the next listing says which the node has joined. The duties still see that no
-    /// acknowledged transaction is missing.
+    /// Some of them are in doubt, so the next listing says which the node has joined. If any was acknowledged, it
+    /// must have one of the forms.
     fn leave_open(&mut self, new: Record, kin: &[Record]) {
         self.records.duties.note_saved(&new);
+        let is_sure = |it: &Record| it.presence == Presence::Saved && !it.was_buried;
+        let is_owed = !new.is_import && (is_sure(&new) || kin.iter().any(is_sure));
         let mut forms = vec![new.clone()];
         for old in kin.iter().filter(|_| !new.is_import) {
             forms.extend(Vec::from_iter(forms.iter().map(|it| self.with_members(it, old))));
@@ -74,13 +76,26 @@ impl History {
             self.records.all.iter_mut().filter(|it| kin.iter().any(|old| old.name == it.name))
         {
             old.end(outcome);
+            old.is_owed_form = is_owed;
             blur(old);
         }
         for mut form in forms {
-            form.presence = outcome;
+            (form.presence, form.is_owed_form) = (outcome, is_owed);
             blur(&mut form);
             self.records.add(form, &self.catalog);
         }
+    }
+
+    /// The first record of a wish that is owed, although the node wants none of its forms. Later listings bind it by those.
+    pub fn take_lost_wish(&mut self, is_wanted: impl Fn(usize) -> bool) -> Option<usize> {
+        let all = &self.records.all;
+        let is_lost = |owed: &Record| {
+            let mut forms = all.iter().enumerate().filter(|(_, it)| it.wish() == owed.wish());
+            !forms.any(|(at, form)| is_wanted(at) || !form.is_gone() && !form.is_owed_form)
+        };
+        let lost = all.iter().position(|it| it.is_owed_form && is_lost(it));
+        self.records.all.iter_mut().for_each(|it| it.is_owed_form = false);
+        lost
     }
 
     /// `record`, with the members of `other` too. Its events have not been heard under that name.

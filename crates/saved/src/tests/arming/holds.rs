@@ -246,6 +246,27 @@ fn a_stand_in_takes_no_new_state_until_the_operator_has_spoken() {
 }
 
 #[test]
+fn a_stand_in_that_forms_a_group_still_takes_no_new_state() {
+    for backup in [backup_of(|rig| rig.arm_close(1, 500)), Vec::new()] {
+        let mut rig = rig();
+        rig.audit = None;
+        rig.change(WatchChange::fence());
+        rig.restore(&backup);
+        rig.join_new_group();
+        rig.log().awaits_records = true;
+        while rig.saved.has_unlogged() {
+            rig.finish();
+        }
+        rig.log().awaits_records = false;
+        assert_eq!(rig.fault_of(close(2, 500), 2), Some(BadClaim::Fenced));
+        rig.vouch(false);
+        rig.start_again();
+        rig.finish();
+        rig.arm_close(2, 500);
+    }
+}
+
+#[test]
 fn a_group_with_a_member_of_the_release_before_logs_no_hold() {
     let backup = backup_of(|rig| rig.arm_close(1, 500));
     let mut rig = Rig::leader();

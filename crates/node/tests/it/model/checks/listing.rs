@@ -27,6 +27,10 @@ impl History {
                 return Err(self.violation("a record is there twice", &self.records.all[at], ""));
             }
         }
+        let is_wanted = |at: usize| listed[at].as_ref().is_some_and(|it| it.state.is_some());
+        if let Some(at) = self.take_lost_wish(is_wanted) {
+            return Err(self.violation("no form of a wish is left", &self.records.all[at], ""));
+        }
         for (at, entry) in listed.iter().enumerate() {
             let presence = self.check_presence(&self.records.all[at], entry.as_ref())?;
             self.records.all[at].presence = presence;

@@ -1,7 +1,7 @@
 //! `getpackagestatus` describes the latest record that holds a txid, and describes it truly.
 
 use ferro_chain::Txid;
-use ferro_node::{Call, PackageState, PackageStatus, Reply};
+use ferro_node::{Call, PackageState, PackageStatus, Reply, SavedReply, StorageError};
 use rand::seq::IndexedRandom;
 
 use super::Violation;
@@ -22,10 +22,21 @@ impl History {
                     self.check_status(&txid, status.as_deref().cloned())?;
                     status.map_or(Ok(()), |status| self.check_quote(&status))?;
                 }
+                Reply::Saved(SavedReply::StorageFailed(StorageError::InDoubt(_)))
+                    if self.is_in_doubt(&txid) => {}
                 other => panic!("a status was answered with {other:?}"),
             }
         }
         Ok(())
+    }
+
+    /// Whether a failed write of a call with this txid may still be on the disk.
+    fn is_in_doubt(&self, txid: &Txid) -> bool {
+        let rows = self.armings.rows.iter().map(|row| (row.presence, &row.record));
+        let mut all = self.records.all.iter().map(|it| (it.presence, it)).chain(rows);
+        all.any(|(presence, it)| {
+            (presence == Presence::InDoubt || it.has_repeat_in_doubt) && it.holds(txid)
+        })
     }
 
     fn check_status(&self, txid: &Txid, status: Option<PackageStatus>) -> Result<(), Violation> {

@@ -112,8 +112,9 @@ impl World {
         if self.store.saved.incomplete().is_some() {
             self.channels.iter_mut().for_each(|channel| channel.is_owed = false);
             self.store.vouch(false);
+            self.is_fenced = false;
         }
-        (self.night, self.is_fenced) = (None, false);
+        self.night = None;
     }
 
     /// The old store is only out of reach, and runs on.
