@@ -8,10 +8,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-863 of 956 are fixed, and 10 are physical limits.
+863 of 961 are fixed, and 10 are physical limits.
 
 ## Open
 
+- A merge leaves a close free although the other store has disarmed its channel, if the node was not told its `funding`. Name `funding` in every arming. ([Details](merge-frees-a-close-of-a-disarmed-channel.md))
+- A merge does not hold a disputed close that was armed before its funding existed, with neither a slot nor `funding`. Arm every close in a slot. ([Details](merge-takes-an-early-close-for-a-justice.md))
+- A member on an old copy of its data can fire a revoked close that has no slot, if it starts before the others or its group is resumed. Arm every close in a slot, and run `--doubt` before you start an old copy. ([Details](old-disk-fires-a-close-without-a-slot.md))
+- If a justice is armed again at a new node while its fee coin's parent is evicted, it never fires after the merge, and is not in `listatrisk`. Submit an unconfirmed fee coin's transaction to the same node. ([Details](repeat-before-a-merge-loses-a-fee-coins-parent.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -42,6 +46,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
+- An armed record that spends coins of a saved payment and of that payment's unsaved child does not fire once both are evicted. Submit the child to the same node. ([Details](borrowed-child-of-a-saved-parent-is-missing.md))
 - Stopping Core Lightning can leave its last penalties unarmed. ([Details](clean-stop-leaves-a-penalty-unarmed.md))
 - A relay that starts with its upstream can lack much of the builders' pool for minutes. ([Details](fed-relay-misses-what-its-upstream-syncs.md))
 - What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
@@ -366,12 +371,16 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
+| [merge-frees-a-close-of-a-disarmed-channel](merge-frees-a-close-of-a-disarmed-channel.md) | 1 | broken promise | **open** |
+| [merge-takes-an-early-close-for-a-justice](merge-takes-an-early-close-for-a-justice.md) | 1 | broken promise | **open** |
 | [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | fixed |
+| [old-disk-fires-a-close-without-a-slot](old-disk-fires-a-close-without-a-slot.md) | 1 | broken promise | **open** |
 | [old-member-fires-a-close-without-a-slot](old-member-fires-a-close-without-a-slot.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
+| [repeat-before-a-merge-loses-a-fee-coins-parent](repeat-before-a-merge-loses-a-fee-coins-parent.md) | 1 | broken promise | **open** |
 | [resent-ladder-keeps-a-beaten-side-member](resent-ladder-keeps-a-beaten-side-member.md) | 1 | broken promise | fixed |
 | [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | fixed |
 | [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | fixed |
@@ -634,6 +643,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [backup-fails-beside-a-removal](backup-fails-beside-a-removal.md) | 2 | broken promise | fixed |
 | [batchs-earlier-ladder-outbids-its-bump](batchs-earlier-ladder-outbids-its-bump.md) | 2 | broken promise | fixed |
 | [block-readers-stop-the-electrum-index](block-readers-stop-the-electrum-index.md) | 2 | broken promise | fixed |
+| [borrowed-child-of-a-saved-parent-is-missing](borrowed-child-of-a-saved-parent-is-missing.md) | 2 | broken promise | **open** |
 | [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | fixed |
 | [builder-refuses-itself](builder-refuses-itself.md) | 2 | broken promise | fixed |
 | [builder-that-was-away-gives-no-quote](builder-that-was-away-gives-no-quote.md) | 2 | broken promise | fixed |

@@ -1,0 +1,50 @@
+"""A merge holds a timed close that the other store has revoked, although the node was never told its `funding`."""
+from closes import builder_and_relay
+from common import hexes
+from ferro import Coin, Tx, coin
+from harness import Node, happens
+from operators import command, succeed, timed_close
+from storage import point
+from verdicts import reporting_case
+
+
+def another_store(builder: Node) -> Node:
+    builder.net.nodes.append(other := Node(builder.net, "other"))
+    return other.start(addnode=[builder]).reaches(1)
+
+
+def merge_and_wait(builder: Node, node: Node, other: Node, revoked: Tx) -> str | None:
+    succeed(other, "packages", "backup", backup := other.dir / "backup"), other.stop()
+    code, _ = command(node, "packages", "restore", backup, "--merge")
+    [builder.block() for _ in range(5)]
+    return f"the merge exits {code}, and the builder gets the revoked state" if happens(lambda: builder.holds(revoked), 4) else None
+
+
+@reporting_case
+def merge_holds_a_close_whose_channel_the_other_store_has_disarmed(is_unnamed: bool) -> str | None:
+    """Both stores have armed the same close. In the control the node was told its `funding` too."""
+    with builder_and_relay() as (builder, node):
+        other, close = another_store(builder), timed_close(1, 41, 5)
+        node.armpackage(hexes(close), None if is_unnamed else point(1))
+        other.armpackage(hexes(close), point(1)), other.abandonarmed(point(1))
+        return merge_and_wait(builder, node, other, close[0])
+
+
+def close_of(funding: Coin, sequence: int, locktime: int) -> list[Tx]:
+    commitment = Tx([funding], 300 + sequence, outputs=2)
+    return [commitment, Tx([commitment.out(0)], 2_000, locktime=locktime)]
+
+
+@reporting_case
+def merge_holds_a_disputed_close_that_is_older_than_its_funding(is_older: bool) -> str | None:
+    """The node has state 41, and the other store 42. In the control the funding confirms before the node's arming."""
+    with builder_and_relay() as (builder, node):
+        other, funding = another_store(builder), Tx([coin(1)], 500)
+        revoked = close_of(funding.out(0), 41, 5)
+        if is_older:
+            node.armpackage(hexes(revoked))
+        builder.block(funding), node.reaches(2), other.reaches(2)
+        if not is_older:
+            node.armpackage(hexes(revoked))
+        other.armpackage(hexes(close_of(funding.out(0), 42, 500)))
+        return merge_and_wait(builder, node, other, revoked[0])
