@@ -57,4 +57,4 @@ It also found a fault in the cure, after about 6,000 histories. A salvage can br
 
 ## What is left
 
-A machine that is put back whole, with its key's files, passes for current unless the operator runs `--doubt`. A close without a slot fires at each member by itself, so it is held only once that member knows of the doubt, or [a witness shows that it is old](bugs/old-member-fires-a-close-without-a-slot.md).
+A machine that is put back whole, with its key's files, passes for current unless the operator runs `--doubt`. A close without a slot fires at each member by itself, so it is held only once that member knows of the doubt, or [a witness shows that it is old](bugs/old-disk-fires-a-close-without-a-slot.md).

@@ -8,13 +8,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-863 of 961 are fixed, and 10 are physical limits.
+863 of 960 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A merge leaves a close free although the other store has disarmed its channel, if the node was not told its `funding`. Name `funding` in every arming. ([Details](merge-frees-a-close-of-a-disarmed-channel.md))
 - A merge does not hold a disputed close that was armed before its funding existed, with neither a slot nor `funding`. Arm every close in a slot. ([Details](merge-takes-an-early-close-for-a-justice.md))
-- A member on an old copy of its data can fire a revoked close that has no slot, if it starts before the others or its group is resumed. Arm every close in a slot, and run `--doubt` before you start an old copy. ([Details](old-disk-fires-a-close-without-a-slot.md))
 - If a justice is armed again at a new node while its fee coin's parent is evicted, it never fires after the merge, and is not in `listatrisk`. Submit an unconfirmed fee coin's transaction to the same node. ([Details](repeat-before-a-merge-loses-a-fee-coins-parent.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
@@ -374,8 +373,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [merge-frees-a-close-of-a-disarmed-channel](merge-frees-a-close-of-a-disarmed-channel.md) | 1 | broken promise | **open** |
 | [merge-takes-an-early-close-for-a-justice](merge-takes-an-early-close-for-a-justice.md) | 1 | broken promise | **open** |
 | [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | fixed |
-| [old-disk-fires-a-close-without-a-slot](old-disk-fires-a-close-without-a-slot.md) | 1 | broken promise | **open** |
-| [old-member-fires-a-close-without-a-slot](old-member-fires-a-close-without-a-slot.md) | 1 | broken promise | fixed |
+| [old-disk-fires-a-close-without-a-slot](old-disk-fires-a-close-without-a-slot.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # old-disk-fires-a-close-without-a-slot
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of [the cure for a lagging leader](lagging-leader-fires-before-the-accusation.md)
 - **Cases:** `first_member_to_start_on_old_disks_fires_no_revoked_close`, `resumed_group_fires_no_revoked_close_while_its_witness_is_open`
-- **Tests:** none
-
-## Known issue
-
-A member on an old copy of its data can fire a revoked close that has no slot, if it starts before the others or its group is resumed. Arm every close in a slot, and run `--doubt` before you start an old copy.
+- **Tests:** `a_member_that_is_known_to_be_old_fires_no_close_without_a_slot`
 
 ## How it showed
 
@@ -22,8 +18,12 @@ With a slot, both held it. So did three members that started together.
 
 ## Cause
 
-By the code: only `Saved::accuse` holds such a close, and a member accuses only once it has caught up and waits for nobody. A log that owes a witness stops just the slots, since `is_cleared` in `watch/waking.rs` passes any other row.
+Such a close fires at each member and needs no leader. A member looked at its [witness](../witness.md) only once it had caught up, which takes one.
 
-## Left to try
+## Fix
 
-While its witness is open and ahead of its own disk, have a member hold its closes, with an alarm. A sole survivor whose disk is current must still fire them.
+A member fires no close while a witness has seen an entry beyond its log, and beyond that of the member whose witness it is. That needs no leader. Once it has caught up, as in a resumed group, it goes by the runs of its log. The close is reported as held after 5 s, and justices go on.
+
+## Cost
+
+A sole survivor on an old disk sends no timed close until its group is back. One on its own disk does.
