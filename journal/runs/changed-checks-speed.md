@@ -32,7 +32,7 @@ It found no way in which a rescue could now be timed too short, or a lost transa
 
 | Check | What changed | Verdict |
 |---|---|---|
-| `Rig::status` | A status may take 1.5 s. | **Weaker** than it need be. Most callers have three builders or fewer, and assert a count after a few links' delay. It should wait only among more than eight. |
+| `Rig::status` | Among more than eight builders, a status may take 1.5 s. | As strict among eight or fewer, where it must come at once. It first waited in every network, which was weaker than it need be. Among more it follows the documented wait, but allows that for a rescue's status too, which the product does not hold. |
 | `Siege::Swallowing` | It also signs false summaries. | Stricter. |
 | `traitor.rs` | It passes `Payments` and `Taken`. | As strict, since it carried payments before. No attack on real nodes forges a summary. |
 | The throng's summaries | It follows the subject's greeting, and adds the witnesses' questions. | Follows the product. It is the best case, in which no wallet looks and every fellow takes all. |
@@ -40,6 +40,7 @@ It found no way in which a rescue could now be timed too short, or a lost transa
 | `a_carrier_leaves_a_short_builder_to_its_fellows_…` | A small package that is no contract's is not carried. | It must still be held within 500 ms. **The promise is weaker:** that first copy now rests on gossip, which this test leaves on. |
 | `shedding.rs` | Only a narrow builder hears no relay. | As strict for that one, and a new test asserts the opposite of one that lacks time. |
 | `a_loop_that_stays_starved_is_mostly_in_the_background` | 2 to 4 s of 60, where it was 6 to 12 | As strict. Both bounds follow the new constant. |
+| `lab/tools/short-builders` (read later, by another review) | The load is told of no process, and the tool fails if a node counted as stopped. | Stricter. The load took a squeezed builder for paused, and did not wait for it. Load, squeeze and limits are the same. A death now shows only by failed calls, and the report has no figures for CPU or memory. Earlier runs may have left the squeezed builders out. |
 
 ## What it found besides
 

@@ -64,3 +64,23 @@ def payments_pass_between_releases_that_do_and_do_not_know_summaries():
             time.sleep(2)
             shows_all(wallet, payments[0])
             promise(not any(metric(it, "ferro_peer_bans_total") for it in nodes), "a node was banned")
+
+
+def seconds_to_a_rescue_behind_statuses(is_cut_off):
+    with Net(builders=BUILDERS, relays=2) as nodes:
+        builders, wallet = start(nodes)
+        payments = pay(builders, wallet, range(10))
+        time.sleep(2)
+        if is_cut_off:
+            [it.pause() for it in nodes[:-1]]
+        began = time.monotonic()
+        *_, reply = wallet.batch([*(("getpackagestatus", tx.txid) for tx in payments), ("submitpackage", [Tx([coin(99)], 2_000).hex])])
+        need(reply.get("result"), f"the rescue got {reply}")
+        return time.monotonic() - began
+
+
+@case
+def statuses_of_a_batch_share_their_wait_while_builders_are_silent():
+    need(seconds_to_a_rescue_behind_statuses(False) < 10, "the control was slow")
+    seconds = seconds_to_a_rescue_behind_statuses(True)
+    promise(seconds < 10, f"ten statuses kept the rescue behind them from being saved for {seconds:.0f} s")
