@@ -66,3 +66,20 @@ def resumed_group_fires_no_revoked_close_while_its_witness_is_open(lacks_slot: b
         wait(lambda: [tried(it.resumegroup) for it in (first, second)] and happens(lambda: "leader" in map(role, (first, second)), 3), "a leader")
         time.sleep(2), builder.mine(8)
         return f"the builder has revoked state 41, and /health is {first.health()[0]}" if gets_out(builder) else None
+
+
+@reporting_case
+def close_stays_held_when_the_member_whose_witness_holds_it_stops(is_stopped: bool) -> str | None:
+    """The second member misses state 42, the third is down, and the first is put back. The trigger is a plain stop of the first."""
+    with Net(relays=3) as (builder, *members):
+        first, second, third = members
+        builder.start().reaches(0).mine()
+        start_members(members, builder)
+        copy_disks_and_revoke(members, has_slot=False, absent=second)
+        third.kill(), first.roll_back()
+        first.again().reaches(1), second.again().reaches(1)
+        time.sleep(2), builder.mine(8)
+        wait(lambda: isinstance(risks := tried(second.listatrisk), dict) and risks["held"], "the second member to hold the close")
+        if is_stopped:
+            first.stop()
+        return "the second member had listed state 41 as held, and has now sent it" if gets_out(builder) else None
