@@ -71,5 +71,6 @@ It doubts itself until the member that it left out has answered, so at first onl
 - A member's reply waits for no witness, which another thread writes as soon as an entry is applied. A kill of every member within that instant hides the last call.
 - A power cut can leave the witness as far behind as the page cache was. A copy from within that time passes.
 - A witness that cannot be opened for writing says only that there was a store. It would otherwise accuse at each start, for good, after one loss.
+- A member that restarts forgets the others' witnesses until it hears them again. Alone, it then fires a close without a slot.
 - A member that has missed more than 128 runs of its group takes a log as long as its own for sound. So does one whose group has [forgotten its runs](runs-of-a-store.md#groups).
 - If the member that brought a resumed group its lost commits restarts before an open witness has heard that, the witness accuses needlessly.

@@ -8,14 +8,13 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-863 of 964 are fixed, and 10 are physical limits.
+864 of 964 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A merge leaves a close free although the other store has disarmed its channel, if the node was not told its `funding`. Name `funding` in every arming. ([Details](merge-frees-a-close-of-a-disarmed-channel.md))
 - A merge does not hold a disputed close that was armed before its funding existed, with neither a slot nor `funding`. Arm every close in a slot. ([Details](merge-takes-an-early-close-for-a-justice.md))
 - If a justice is armed again at a new node while its fee coin's parent is evicted, it never fires after the merge, and is not in `listatrisk`. Submit an unconfirmed fee coin's transaction to the same node. ([Details](repeat-before-a-merge-loses-a-fee-coins-parent.md))
-- A member that holds a close without a slot because of another member's witness fires it once that member stops, although it may be revoked. Arm every close in a slot. ([Details](silent-witness-frees-a-held-close.md))
 - A relay that needs over a second to catch up after a pause can raise a ladder for nothing: against a rival that a missed block has ended, or after its goal has confirmed. It pays no more than the top rung. ([Details](woken-relay-raises-a-ladder-for-nothing.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
@@ -395,7 +394,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [returning-rival-of-a-side-member-tops-a-ladder](returning-rival-of-a-side-member-tops-a-ladder.md) | 1 | broken promise | fixed |
 | [revoked-state-leaves-a-close-without-a-child](revoked-state-leaves-a-close-without-a-child.md) | 1 | broken promise | fixed |
 | [salvage-revives-what-the-last-release-disarmed](salvage-revives-what-the-last-release-disarmed.md) | 1 | broken promise | fixed |
-| [silent-witness-frees-a-held-close](silent-witness-frees-a-held-close.md) | 1 | broken promise | **open** |
+| [silent-witness-frees-a-held-close](silent-witness-frees-a-held-close.md) | 1 | broken promise | fixed |
 | [slow-builders-do-not-recover](slow-builders-do-not-recover.md) | 1 | broken promise | fixed |
 | [stale-advice-runs-a-ladder-to-the-top](stale-advice-runs-a-ladder-to-the-top.md) | 1 | broken promise | fixed |
 | [stand-in-forgets-its-fence-in-a-group](stand-in-forgets-its-fence-in-a-group.md) | 1 | broken promise | fixed |

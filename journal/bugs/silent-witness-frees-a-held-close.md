@@ -1,15 +1,11 @@
 # silent-witness-frees-a-held-close
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of [the cure for a close without a slot](old-disk-fires-a-close-without-a-slot.md)
 - **Cases:** `close_stays_held_when_the_member_whose_witness_holds_it_stops`
-- **Tests:** none
-
-## Known issue
-
-A member that holds a close without a slot because of another member's witness fires it once that member stops, although it may be revoked. Arm every close in a slot.
+- **Tests:** `a_witness_holds_a_close_without_a_slot_although_its_member_has_stopped_again`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ One member was on an old copy of its data, the second had missed the disarming o
 
 ## Cause
 
-By the code: `is_behind_witness` in `group/src/member/witnessing.rs` counts another member's witness only while that member's report is fresh.
+Another member's witness counted only while that member was heard.
 
-## Left to try
+## Fix
 
-Keep the witness with that member's last report until the log has answered it.
+It counts with that member's last greeting, until the log has answered it.
+
+## Cost
+
+None for a member that has all that the witness has seen. The witness is known only in memory, so a member that restarts alone, with no later witness of its own, fires the close like any sole survivor.

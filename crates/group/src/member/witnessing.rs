@@ -49,13 +49,13 @@ impl Member {
         (gives_up || !may_come).then_some(Verdict::Older)
     }
 
-    /// Whether a witness shows that it lacks a commit, and no member that it hears is known to have that. It need not have
-    /// caught up.
+    /// Whether a witness shows that it lacks a commit, which that witness's member lacked too when it last spoke. It need not
+    /// have caught up.
     pub fn is_behind_witness(&self) -> bool {
         let others = self.sessions.others.iter();
-        let heard = others.filter_map(|it| it.preface.seen.zip(it.report_at(self.now)));
+        let heard = others.filter_map(|it| it.preface.seen.zip(it.hello));
         let own = self.sessions.seen.map(|seen| (seen, self.last()));
-        heard.map(|(seen, report)| (seen, report.last.max(self.last()))).chain(own).any(
+        heard.map(|(seen, hello)| (seen, hello.report.last.max(self.last()))).chain(own).any(
             |(seen, last)| match self.judge(seen, false) {
                 Some(verdict) => matches!(verdict, Verdict::Older | Verdict::Foreign),
                 None if self.is_caught_up() => self.includes(seen) == Some(false),

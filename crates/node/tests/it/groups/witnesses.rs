@@ -361,3 +361,26 @@ fn a_group_that_has_lost_every_log_goes_on_from_the_member_with_the_most() {
     it.mark_complete(lagging, true);
     assert_eq!(it.fired(), Some(2));
 }
+
+#[test]
+fn a_witness_holds_a_close_without_a_slot_although_its_member_has_stopped_again() {
+    for is_revoked in [true, false] {
+        let mut it = Witnessed { group: Group::new(18), witnesses: BTreeMap::new() };
+        let (txs, funding) = (vec![state(1)], Some(genesis_outpoint(1)));
+        it.group.arm(Arming { txs, ladder: None, funding, rung_is_goal: false });
+        it.group.run_ms(500);
+        let [old, third, survivor] = it.group.roles();
+        let backup = if is_revoked { it.back_up(old) } else { Backup::default() };
+        it.kill(survivor);
+        if is_revoked {
+            it.group.call_leader(Call::Watch(WatchChange::disarm_channel(genesis_outpoint(1))));
+        }
+        it.kill(third);
+        it.put_back(old, backup);
+        [old, survivor].into_iter().for_each(|host| it.start(host));
+        it.group.run_ms(3_000);
+        it.kill(old);
+        it.end_lock();
+        assert_eq!(it.fired(), (!is_revoked).then_some(1));
+    }
+}
