@@ -21,12 +21,26 @@ Each of an account's two quotas, counted as at least 256 KiB for all but the fir
 
 | A call that | Passes while |
 |---|---|
-| is new | live records fit one quota, and settled ones two, beyond four bytes for each sat that they paid |
+| is new | live records fit one quota, and settled ones two, beyond four bytes for each sat that they paid, [unless it adds nothing to those](#what-the-past-may-refuse) |
 | replaces something, and adds nothing | always |
 | at most doubles what it replaces | live and settled records fit four quotas |
 | replaces something much smaller | live records also fit two quotas |
 
 Payments get three quarters of the first line. New records stop at three quotas, so the fourth is always there for bumps. Ended records take four more of `quota_bytes` for a minute, and a quarter over one after that.
+
+## What the past may refuse
+
+As first built, two quotas of settled bytes refused every new record. Honest use got there by [copies of confirmed ancestors](bugs/confirmed-ancestors-shut-out-an-accounts-rescues.md), and by [the marks of old slots](bugs/old-slots-shut-out-an-accounts-armings.md). These were weighed by reading:
+
+| Option | Verdict |
+|---|---|
+| Forget the deepest settled records | No. Nothing saved is dropped to make room, and a mark never is. |
+| Do not charge what the wallet has not sent | No. Each record of 200 bytes could then store 32 KiB. |
+| Strip the copies at six confirmations | It rewrites records at each block, and still refuses for six blocks. |
+| Keep large copies only while half a quota is free | Chosen. They were always kept only as far as they fit. |
+| Let the past refuse only what would add to it | Chosen too. A rescue that pays for its size adds nothing if it confirms, and only a new slot adds a mark. |
+
+A fee is only a promise, so all new records still stop at three quotas in all.
 
 ## The options
 

@@ -46,6 +46,6 @@ A second loss never narrows the doubt of the first. The row that [holds closes](
 
 ## A superseded row waits for the restore
 
-After a loss, a package that is sent again passes for a first call, and can supersede an arming. A restore shows it to be a repeat, and a row's standing is worked out from the records, so the row only has to be there still. While the store is incomplete, it is not deleted.
+After a loss, a package that is sent again passes for a first call, and can supersede an arming. A restore shows it to be a repeat, and a row's standing is worked out from the records, so the row only has to be there still. While the store is incomplete, it is not deleted, unless its wallet abandons it or [arms a rival](bugs/superseded-row-refuses-an-arming-while-incomplete.md).
 
 Letting it fire meanwhile would send it against a true bump. Keeping it as an ended record, which was the first idea, would have revived it as one that had fired.

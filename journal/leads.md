@@ -81,7 +81,6 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 
 Checks that are looser than they should be:
 
-- The test of a merge that is cut short [was not replaced](runs/changed-checks-stores.md).
 - With tags of four bits, six of `saved`'s tests fail. Two count reads, and four are not traced.
 - The checker of histories takes `at-risk` for a state, and ignores the limits of version 3 after a reorganization.
 
@@ -97,7 +96,7 @@ Read only:
 
 - The plugin now calls a close a success beside the partner's pinned current commitment, whose anchor might have been the way through.
 - Withheld headers leave the plugin's `headercount` high, which may keep a real `lightningd` unsynced. An online LDK penalty may supersede its armed ladder.
-- A backup omits a shared ancestor that is released while it runs. One whose first line is displaced skips its ended records. A merge that is repeated after a kill can omit a dispute.
+- A backup omits a shared ancestor that is released while it runs. That is one which has confirmed again or lost all its records, so it matters only after a second reorganization and a restore.
 - A bumped row stays listed while the write that removes it fails.
 - A second start on a damaged, full disk doubts everything again.
 - The reserve of a full disk, the events' buffer and the rotation's turns have no owners. The strangers' old cases have not been played as an account.

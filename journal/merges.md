@@ -47,6 +47,10 @@ Stamps say which call ends which. But armed records end no other, and a firing i
 - The backup's own tombstone was put below a later arming, and then ended the backup's own firing.
 - A rival close was put below the node's, and so below the tombstone of its own earlier copies. It is no longer moved.
 
+A thousand more seeds found two more. The backup's tombstone of a close's earlier copies ended the node's free copy, under one order of the clocks. And the backup's disarming took the place of the node's, so a merge that was cut short and repeated kept a disputed close.
+
+A test of real nodes then found two closes that name no `funding` and were not held: beside a disarming of the coin that one spends, and one that was armed before its funding existed, which looked like a justice. Any call that names a coin as a funding now makes closes of its unnamed spenders.
+
 ## The check, and wrong guesses
 
 [One test](../crates/saved/src/tests/arming/merges.rs) plays each history under four sets of clocks, up to an hour wrong either way, and compares the disputes and all that is wanted. A causal model says what must be armed, and a second merge must change nothing. Another test merges three stores at random, and allows no wish to be lost without a dispute. Both pass 2,500 seeds.

@@ -1,15 +1,11 @@
 # confirmed-ancestors-shut-out-an-accounts-rescues
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of honest use after [accounts were charged](../charges.md)
 - **Cases:** `an_account_whose_closes_have_all_confirmed_can_send_a_rescue`
-- **Tests:** none
-
-## Known issue
-
-An account's confirmed records are charged for up to 32 KiB of confirmed ancestors each, which it never sent, so its rescues can be refused for 144 blocks with nothing open. Abandoning confirmed records makes room.
+- **Tests:** `confirmed_ancestors_that_it_never_sent_refuse_no_account_a_rescue`, `an_unpaid_past_refuses_no_rescue_that_pays_for_its_size_until_it_fills_three_quotas`
 
 ## How it showed
 
@@ -23,6 +19,10 @@ Ladders reach that bound too, as the rule says: 100 of 32 rungs that confirmed a
 
 A record keeps its recently confirmed ancestors against a reorganization (`saved/src/ancestors.rs`). `catalog/usages.rs` charges a settled record's whole size, and `account/charge.rs` refuses a rescue for that, whatever it pays.
 
-## What would fix it
+## Fix
 
-To pass a new record whose own fee pays for its size, or to forget the owner's deepest settled records in place of refusing. Neither was tried.
+[The past refuses only what would add to it](../charges.md#what-the-past-may-refuse), so a rescue that pays for its own size passes. And a record keeps over 2 KiB of confirmed ancestors only while its account has used under half of its quota. That holds for a firing too.
+
+## Cost
+
+Beyond that half, a record cannot send a large ancestor again if a reorganization undoes it while the node's chain data is lost. A ladder whose first rung does not pay for its size is still refused beside two quotas of unpaid records.

@@ -5,7 +5,7 @@
 - **Kind:** broken promise
 - **Found by:** a model's random histories of two stores
 - **Cases:** `merged_record_keeps_the_channel_that_only_the_backup_names`
-- **Tests:** `a_record_keeps_the_funding_that_either_store_has_named`
+- **Tests:** `a_record_keeps_the_funding_that_either_store_has_named`, `a_record_that_is_armed_again_after_a_loss_gets_its_funding_from_the_restore`
 
 ## How it showed
 
@@ -17,7 +17,7 @@ A repeat keeps what it does not say anew, and no clock decides a merge. A timed 
 
 ## Fix
 
-Of two armings of the same transactions that neither store had both seen, the backup's counts as the later. It is then a repeat, and keeps what it does not say anew.
+Of two armings of the same transactions that neither store had both seen, the backup's counts as the later. It is then a repeat, and keeps what it does not say anew. A store that gets its own backup after a loss also gives a row the `funding` of an earlier copy.
 
 ## Cost
 

@@ -1,15 +1,11 @@
 # old-slots-shut-out-an-accounts-armings
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** wrong answer
 - **Found by:** a model's test of honest use after [accounts were charged](../charges.md)
 - **Cases:** `an_account_that_has_disarmed_every_channel_can_arm_a_justice`
-- **Tests:** none
-
-## Known issue
-
-An account that has ever used one slot for each 64 bytes of its `armed_quota_bytes` can arm nothing new, not even a justice, and no call makes room. Raise that quota.
+- **Tests:** `old_slots_refuse_only_a_new_slot`
 
 ## How it showed
 
@@ -21,6 +17,10 @@ It is a regression: d8508d99 arms the justice.
 
 `saved/src/watch/census.rs` counts 128 bytes for each slot's mark as unpaid, and marks are never removed. `account/charge.rs` then refuses every new arming, also one without a slot.
 
-## What would fix it
+## Fix
 
-To refuse only a new slot for the marks, in words that say so. That was not tried.
+[The past refuses only what would add to it](../charges.md#what-the-past-may-refuse). Marks refuse only a new slot, in words that say so, and the specification gives their price.
+
+## Cost
+
+An account still has one slot for each 64 bytes of its armed quota, for good. One that has shown no state can be used again.

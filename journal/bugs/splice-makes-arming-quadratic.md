@@ -1,15 +1,11 @@
 # splice-makes-arming-quadratic
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 3
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on Core Lightning's plugin
 - **Cases:** `penalties_of_a_splice_do_not_hold_up_a_close`
-- **Tests:** none
-
-## Known issue
-
-Thousands of payments during a splice make the plugin's penalties and closes seconds late.
+- **Tests:** `a_splices_penalties_are_kept_apart_from_their_channel_even_from_an_earlier_file`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ Each penalty of a pending splice makes every later one of that channel dearer, f
 
 ## Cause
 
-cln/src/arming.rs keeps these txids as a list in the channel's one row, which it parses and writes again for each penalty, up to 1,000 times in one write. Proven by the control. Give them a table of their own.
+`cln/src/arming.rs` kept these txids as a list in the channel's one row, which it parsed and wrote again for each penalty, up to 1,000 times in one write. The case can pass by the machine's speed, so only the code showed that the cause was still there.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+They have a table of their own. The first start moves the lists of an earlier file there.
+
+## Cost
+
+d8508d99 cannot read a channel's row after that.

@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 
 use crate::Backend;
 use crate::node::{Trouble, lacks_room, outpoint, words};
-use crate::store::{CHANNELS, CLOSES, Channel, Penalty, QUEUE, Tables, UNWATCHED};
+use crate::store::{CHANNELS, CLOSES, Channel, LOOSE, Penalty, QUEUE, Tables, UNWATCHED};
 
 /// So many calls share a request, and a sync of each disk.
 const BATCH: usize = 1_000;
@@ -123,7 +123,7 @@ fn dequeue(
     } else {
         channel.armed += 1;
         match funding {
-            None => channel.loose.push(txid.parse()?),
+            None => tables.add_loose(channel_id, txid.parse()?)?,
             Some(funding) if channel.fundings.contains(&funding) => {}
             Some(funding) => {
                 channel.fundings.push(funding);
@@ -169,7 +169,7 @@ async fn end_closed_channels(backend: &Backend) -> anyhow::Result<()> {
             fundings.retain(|funding| !channel.fundings.contains(funding));
             continue;
         }
-        disarm(backend, &channel).await?;
+        disarm(backend, channel_id, &channel).await?;
         backend.store.write(|tables| {
             channel.fundings.iter().try_for_each(|funding| tables.remove(UNWATCHED, funding))?;
             tables.remove(CHANNELS, channel_id)
@@ -185,12 +185,27 @@ async fn end_closed_channels(backend: &Backend) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn disarm(backend: &Backend, channel: &Channel) -> anyhow::Result<()> {
+async fn disarm(backend: &Backend, channel_id: &str, channel: &Channel) -> anyhow::Result<()> {
+    while let loose = backend.store.loose(channel_id, BATCH)?
+        && !loose.is_empty()
+    {
+        end_each(
+            backend,
+            loose.iter().map(|(_, txid)| ("abandonpackage", json!([txid]))).collect(),
+        )
+        .await?;
+        backend
+            .store
+            .write(|tables| loose.iter().try_for_each(|(key, _)| tables.remove(LOOSE, key)))?;
+    }
     let fundings = Vec::from_iter(channel.fundings.iter().copied().map(outpoint));
-    let calls = (fundings.iter().map(|funding| ("abandonarmed", json!([funding]))))
-        .chain(channel.loose.iter().map(|txid| ("abandonpackage", json!([txid]))))
-        .chain([("unwatchoutpoints", json!([fundings]))]);
-    for calls in Vec::from_iter(calls).chunks(BATCH) {
+    let calls = fundings.iter().map(|funding| ("abandonarmed", json!([funding])));
+    end_each(backend, calls.chain([("unwatchoutpoints", json!([fundings]))]).collect()).await
+}
+
+/// What the node does not have has ended already.
+async fn end_each(backend: &Backend, calls: Vec<(&str, Value)>) -> anyhow::Result<()> {
+    for calls in calls.chunks(BATCH) {
         for reply in backend.node.client.batch(calls.to_vec()).await? {
             match reply.parse::<Value>() {
                 Err(CallError::Rpc(error)) if error.code == Code::NotFound as i32 => {}

@@ -40,8 +40,6 @@ pub async fn plan(
 
 /// What the operator must know of a merge that has been imported. It fails if there are disputes that are not `settled`.
 pub fn report(plan: &MergePlan, mut summary: String, settled: bool) -> anyhow::Result<String> {
-    let lines =
-        |all: &BTreeSet<Contested>| all.iter().map(|it| format!("\n  {it}")).collect::<String>();
     if !plan.kept.is_empty() {
         summary += ".\nThese stay armed, although one store had ended them without knowing of the other's call:";
         summary += &lines(&plan.kept);
@@ -57,8 +55,12 @@ pub fn report(plan: &MergePlan, mut summary: String, settled: bool) -> anyhow::R
     Ok(summary)
 }
 
-/// Gives the node those of its own records that the plan changes. It comes before any import that calls for that.
+/// Lists the disputes, and gives the node those of its own records that the plan changes. It comes before any import.
 pub async fn amend(client: &Client, plan: &MergePlan) -> anyhow::Result<()> {
+    // A merge that is cut short and repeated takes what it has imported for agreed, and would not list these.
+    if !plan.disputes.is_empty() {
+        eprintln!("Disputed, even if this is cut short:{}", lines(&plan.disputes));
+    }
     let (mut records, mut failures) = (Vec::new(), Failures::default());
     if plan.amends_node() {
         let hex = |bytes: Vec<u8>| faster_hex::hex_string(&bytes);
@@ -68,6 +70,10 @@ pub async fn amend(client: &Client, plan: &MergePlan) -> anyhow::Result<()> {
     import(client, &records, false, &mut failures).await?;
     ensure!(failures.count == 0, "{failures}");
     Ok(())
+}
+
+fn lines(all: &BTreeSet<Contested>) -> String {
+    all.iter().map(|it| format!("\n  {it}")).collect()
 }
 
 async fn each_export(client: &Client, mut visit: impl FnMut(&[u8])) -> anyhow::Result<()> {

@@ -2,7 +2,7 @@
 //!
 //! An account has two sides, each with its quota: what it submits, and what it arms. A side holds live records, and
 //! settled ones whose size no confirmed fee pays for. No call takes the two together beyond four quotas. New records stop
-//! at three, so the last is always there for bumps.
+//! at three, so the last is always there for bumps. The past refuses only what would add to it.
 
 use super::{Allowance, Usage};
 
@@ -10,6 +10,8 @@ use super::{Allowance, Usage};
 pub(crate) const BYTES_PER_SAT: u64 = 4;
 /// Whatever lies beyond a quota is measured in quotas of at least this size, so that a tiny one still has room for a bump.
 const LEAST_ROOM_BYTES: u64 = 256 << 10;
+
+const END_SOME: &str = "end what it no longer needs";
 
 /// What a call would store, and what it would take the place of.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +22,8 @@ pub(crate) struct Charge {
     pub replaced_bytes: u64,
     /// As much of those as leaves the side that it adds to.
     pub freed_bytes: u64,
+    /// The least that it pays if it confirms, as far as that is known.
+    pub fee_sat: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +32,8 @@ pub(crate) enum Purpose {
     Payment,
     Rescue,
     Arming,
+    /// The first arming in a slot, whose mark stays for good.
+    Slot,
     Abandonment,
 }
 
@@ -35,13 +41,15 @@ pub(crate) enum Purpose {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "this account's {held} fill the {most_bytes} bytes that its `{quota}` leaves for this call: \
-     end what it no longer needs, or ask its operator for more"
+     {remedy}, or ask its operator for more"
 )]
 pub struct QuotaFull {
     /// The setting, by its name in the accounts' file.
     pub quota: &'static str,
     /// What has filled it.
     pub held: &'static str,
+    /// What its wallet can do.
+    pub remedy: &'static str,
     /// The bound that this call would pass.
     pub most_bytes: u64,
 }
@@ -49,9 +57,9 @@ pub struct QuotaFull {
 impl Allowance {
     /// Refuses what does not fit beside what is `used`.
     pub(crate) fn charge(self, used: &Usage, charge: Charge) -> Result<(), QuotaFull> {
-        let Charge { purpose, added_bytes, replaced_bytes, freed_bytes } = charge;
+        let Charge { purpose, added_bytes, replaced_bytes, freed_bytes, fee_sat } = charge;
         let (quota, quota_bytes, live, live_bytes, settled_bytes) = match purpose {
-            Purpose::Arming => (
+            Purpose::Arming | Purpose::Slot => (
                 "armed_quota_bytes",
                 self.armed_quota_bytes,
                 "armed records",
@@ -70,7 +78,7 @@ impl Allowance {
         let growth_bytes = added_bytes.saturating_sub(freed_bytes);
         let fits = |quota, held, bytes: u64, most_bytes| match bytes + growth_bytes <= most_bytes {
             true => Ok(()),
-            false => Err(QuotaFull { quota, held, most_bytes }),
+            false => Err(QuotaFull { quota, held, remedy: END_SOME, most_bytes }),
         };
         if replaced_bytes > 0 {
             if growth_bytes == 0 || purpose == Purpose::Abandonment {
@@ -81,12 +89,30 @@ impl Allowance {
             }
             return fits(quota, "records and their bumps", live_bytes + settled_bytes, rooms(4));
         }
-        let is_urgent = matches!(purpose, Purpose::Rescue | Purpose::Arming);
+        let is_urgent = matches!(purpose, Purpose::Rescue | Purpose::Arming | Purpose::Slot);
         let share = |bytes: u64| if is_urgent { bytes } else { bytes - bytes / 4 };
         if purpose != Purpose::Abandonment {
             fits(quota, live, live_bytes, share(quota_bytes))?;
             let held = "settled records, beyond what their fees pay for,";
-            fits(quota, held, settled_bytes, share(rooms(2)))?;
+            let (past_bytes, mark_bytes) = match purpose {
+                Purpose::Rescue if added_bytes <= fee_sat.saturating_mul(BYTES_PER_SAT) => (0, 0),
+                Purpose::Arming | Purpose::Slot => {
+                    (settled_bytes - used.mark_bytes, used.mark_bytes)
+                }
+                _ => (settled_bytes, 0),
+            };
+            fits(quota, held, past_bytes, share(rooms(2)))?;
+            if purpose == Purpose::Slot {
+                let remedy = "arm in a slot that it has used before";
+                fits(
+                    quota,
+                    "slots, which are charged for good,",
+                    past_bytes + mark_bytes,
+                    rooms(2),
+                )
+                .map_err(|full| QuotaFull { remedy, ..full })?;
+            }
+            fits(quota, "live and settled records", live_bytes + settled_bytes, rooms(3))?;
         }
         // The trimmer makes room for a rescue among all other ended records.
         let (held, bytes, most_bytes) = match is_urgent {
@@ -97,8 +123,20 @@ impl Allowance {
         };
         match bytes < most_bytes {
             true => Ok(()),
-            false => Err(QuotaFull { quota: "quota_bytes", held, most_bytes }),
+            false => Err(QuotaFull { quota: "quota_bytes", held, remedy: END_SOME, most_bytes }),
         }
+    }
+
+    /// Whether a record may keep large copies of confirmed ancestors, which its wallet has not sent. So those take half a
+    /// quota at most. A node that has had no call of the account since its start knows no allowance.
+    pub(crate) fn has_room_to_spare(own: Option<Self>, used: &Usage, is_armed: bool) -> bool {
+        let (quota_bytes, used_bytes) = match is_armed {
+            true => {
+                (own.map(|it| it.armed_quota_bytes), used.armed_bytes + used.unpaid_armed_bytes)
+            }
+            false => (own.map(|it| it.quota_bytes), used.open_bytes + used.unpaid_bytes),
+        };
+        used_bytes <= quota_bytes.unwrap_or(LEAST_ROOM_BYTES) / 2
     }
 
     /// For the ancestors that its armed records borrow. Nothing is refused for those.

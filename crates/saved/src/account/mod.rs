@@ -35,6 +35,8 @@ pub struct Usage {
     pub unpaid_bytes: u64,
     /// The same for those that were, with the marks of its slots.
     pub unpaid_armed_bytes: u64,
+    /// Those marks alone.
+    pub mark_bytes: u64,
     /// The disk that its abandonments take, and the records that its calls have ended.
     pub ended_bytes: u64,
     /// The first of those two.
@@ -103,9 +105,18 @@ impl Default for Submitter {
 impl Usage {
     /// Adds what the table of armed records and watches has.
     pub(crate) fn with_rows(self, rows: Self) -> Self {
-        let Self { armed, ancestor_bytes, watched, tombstones, .. } = rows;
+        let Self { armed, ancestor_bytes, mark_bytes, watched, tombstones, .. } = rows;
         let armed_bytes = self.armed_bytes + rows.armed_bytes;
-        let unpaid_armed_bytes = self.unpaid_armed_bytes + rows.unpaid_armed_bytes;
-        Self { armed, armed_bytes, ancestor_bytes, unpaid_armed_bytes, watched, tombstones, ..self }
+        let unpaid_armed_bytes = self.unpaid_armed_bytes + mark_bytes;
+        Self {
+            armed,
+            armed_bytes,
+            ancestor_bytes,
+            mark_bytes,
+            unpaid_armed_bytes,
+            watched,
+            tombstones,
+            ..self
+        }
     }
 }

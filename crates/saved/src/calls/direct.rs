@@ -18,6 +18,7 @@ use super::grounds::Grounds;
 use super::horizon::Sequencer;
 use super::line::Ticket;
 use super::pairing::Paired;
+use super::quota::Quota;
 use super::request::{ImportOutcome, Request};
 use super::stop::Stop;
 use super::{Calls, Checking, Halt, Step, Waiting, failure_of, import};
@@ -364,6 +365,7 @@ impl Calls {
         reconciler: &mut Reconciler,
         cx: &Context<'_>,
     ) -> Result<(WriteId, PendingRecord, Vec<Save>, Entries), Stop> {
+        Quota::shed_unasked(&mut draft, &self.writing, &reconciler.records);
         let mut remainders = remainders(&mut draft, usize::MAX, reconciler, cx)?;
         let (records, relations) = (&mut reconciler.records, &draft.relations);
         draft.body.replaces = relations.repeats.iter().map(|old| old.serial).collect();

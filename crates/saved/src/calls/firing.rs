@@ -16,6 +16,7 @@ use super::draft::{ancestors_kept_out, body_of, imported_progress, settled_state
 use super::effects::Save;
 use super::import::take_over;
 use super::order::{is_later_than, kin};
+use super::quota::shed_unasked;
 use super::relations::{Handle, spenders, value_now};
 use super::survey::Survey;
 use super::witnesses::keep_best;
@@ -165,7 +166,9 @@ impl Fired {
         shed_excess(&mut record);
         set_priorities(&mut record, cx);
         record.note_fees(cx.chain);
-        Ok(self.what_is_left(body_of(record, cx).0, reconciler, cx)?.1)
+        let (mut body, _) = body_of(record, cx);
+        shed_unasked(&mut body, 0, &reconciler.records);
+        Ok(self.what_is_left(body, reconciler, cx)?.1)
     }
 
     /// How the calls after its arming have ended its `body`, if they have, and what goes on of that.

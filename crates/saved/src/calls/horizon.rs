@@ -149,7 +149,9 @@ impl Horizon<'_> {
             let void = Reply::Void { committed: self.highest, has_ended: true };
             return if is_late { Err(void.into()) } else { Ok(true) };
         }
-        let keeps = |has, row: &Fired| Ok(has || row.keeps(txid, reconciler, cx)?);
+        let keeps = |has, row: &Fired| {
+            Ok(has || row.keeps(txid, reconciler, cx)? || row.may_be_revived(reconciler, cx))
+        };
         armed.fired.iter().try_fold(armed.pending_index.is_some(), keeps)
     }
 

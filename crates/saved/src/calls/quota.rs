@@ -11,6 +11,7 @@ use super::relations::Handle;
 use super::stop::Stop;
 use crate::account::{BYTES_PER_SAT, Charge, Purpose};
 use crate::catalog::Entry;
+use crate::disk::format::{Body, EncodedTxs};
 use crate::record::{RecordKind, Submitter};
 use crate::records::Records;
 use crate::remainder::Survivors;
@@ -20,6 +21,9 @@ use crate::{Allowance, Context, QuotaFull, SavedStats, StorageError};
 /// A stranger's record at the going price shares its quota only with others at that price, so each rise of the price
 /// makes room. This many quotas bound them all, since what has fallen under the price may never end.
 const STRANGER_QUOTAS: u64 = 4;
+
+/// A few ordinary payments. A record may always keep so much of its confirmed ancestors.
+const SMALL_CONFIRMED_BYTES: usize = 2 << 10;
 
 /// How long a refused record is held against the node. Wallets that choose nodes by their health send no other.
 const REFUSAL_COUNTS_FOR: Duration = Duration::from_secs(60);
@@ -76,6 +80,16 @@ impl Quota {
         };
         fits(records.catalog.stranger_bytes_paying(price.into()), 1)
             && fits(records.stats().stranger_bytes, STRANGER_QUOTAS)
+    }
+
+    /// It comes before a call's draft is measured. An import stays as some node has accepted it.
+    pub fn shed_unasked(draft: &mut PendingRecord, writing: &Writing, records: &Records) {
+        if matches!(draft.then, Then::Admit(_) | Then::Climb(..))
+            && draft.body.record.submitter.account().is_some()
+        {
+            let writing_bytes = writing.of(draft.body.record.submitter);
+            shed_unasked(&mut draft.body, writing_bytes, records);
+        }
     }
 
     /// Hands back a draft that fits. A stranger's that does not is still sent, if it pays the going price.
@@ -237,8 +251,9 @@ fn charge(
         (relations.ends.iter().filter_map(wanted), relations.repeats.as_ref().and_then(wanted));
     let bytes_of = |slot| u64::from(catalog[slot].disk_bytes);
     let replaced_bytes = ended.clone().chain(repeated).map(bytes_of).sum();
-    let charge =
-        Charge { purpose, added_bytes: entry.disk_bytes.into(), replaced_bytes, freed_bytes: 0 };
+    let (added_bytes, fee_sat) =
+        (entry.disk_bytes.into(), draft.body.record.paid_sat(0).unwrap_or(0));
+    let charge = Charge { purpose, added_bytes, replaced_bytes, freed_bytes: 0, fee_sat };
     // Only a full quota is worth the reads. A record that leaves a remainder frees nothing for sure.
     allowance.charge(&used, charge).or_else(|_| {
         let goes_whole = |slot: &_| {
@@ -248,6 +263,21 @@ fn charge(
         let freed = ended.filter(goes_whole).chain(repeated).filter(|it| !catalog[*it].was_armed);
         allowance.charge(&used, Charge { freed_bytes: freed.map(bytes_of).sum(), ..charge })
     })
+}
+
+/// Takes the large copies of confirmed ancestors out of an account's record, unless that has room to spare.
+pub(super) fn shed_unasked(body: &mut Body, writing_bytes: u64, records: &Records) {
+    let (usages, owner) = (&records.catalog.usages, body.record.submitter);
+    if body.confirmed_ancestors.0.len() <= SMALL_CONFIRMED_BYTES || owner.account().is_none() {
+        return;
+    }
+    let (mut used, is_armed) = (usages.of(owner), body.record.fuse.is_some());
+    used.open_bytes += writing_bytes;
+    if !Allowance::has_room_to_spare(usages.allowance(owner), &used, is_armed) {
+        let (mut kept, mut room) = (body.confirmed_ancestors.decode(), SMALL_CONFIRMED_BYTES);
+        kept.retain(|tx| room.checked_sub(tx.bytes().len()).inspect(|left| room = *left).is_some());
+        body.confirmed_ancestors = EncodedTxs::new(&kept);
+    }
 }
 
 fn pays_going_price(draft: &PendingRecord, cx: &Context<'_>) -> bool {

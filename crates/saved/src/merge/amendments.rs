@@ -62,9 +62,12 @@ fn doubted<'a>(own: View<'a>, other: View<'a>) -> Vec<(&'a Mention, &'a Call)> {
     // What names a funding that it does not spend is a claim on that channel, and no state of it.
     let may_be_state = |it: &Call| it.slot.is_some() || it.is_state || !it.has_funding;
     let is_coin = matches!(own.1[0].subject, Subject::Coin(_));
+    // One that was armed before its funding existed looks like a justice, until some call names that coin.
+    let is_funding = own.1.iter().chain(other.1).any(|mention| mention.is_funding);
     let is_at_stake = |(mention, call): &(&Mention, &Call)| {
         let is_fee_coin = is_coin && call.is_state && !mention.is_funding;
-        call.kind == Kind::Close && may_be_state(call) && !is_fee_coin
+        let is_close = call.kind == Kind::Close || call.kind == Kind::Guard && is_funding;
+        is_close && may_be_state(call) && !is_fee_coin
     };
     let closes = Vec::from_iter(calls(own).filter(is_at_stake).filter(|(_, it)| it.is_wanted()));
     if closes.is_empty() {
@@ -84,6 +87,7 @@ fn doubted<'a>(own: View<'a>, other: View<'a>) -> Vec<(&'a Mention, &'a Call)> {
                 let ends = call.kind == Kind::Ending || call.name == close.name;
                 ends && !call.is_wanted() && !is_wanted_there
             }
+            _ if call.kind == Kind::Ending => !close.has_funding && !is_wanted_there,
             _ if theirs.spender == mention.spender => false,
             // Their sequences decide.
             _ if close.slot.is_some() && call.slot == close.slot => false,

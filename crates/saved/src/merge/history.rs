@@ -66,6 +66,8 @@ pub(super) struct Call {
     pub has_fired: bool,
     /// The last txid of its first rung, by which its wallet knows it, and the start of its top rung's.
     pub name: Option<(Txid, u64)>,
+    /// If it is the tombstone of a row's copies, which row. Its stamp may be another call's too.
+    pub copies: Option<u64>,
     pub deadline: Option<u32>,
     pub bid: Option<Bid>,
 }
@@ -79,7 +81,7 @@ pub(super) struct Mention {
     call: u32,
     /// For a coin, the start of its spender's txid.
     pub spender: u64,
-    /// Whether that coin is the call's own funding.
+    /// Whether the call names that coin as its funding.
     pub is_funding: bool,
 }
 
@@ -119,6 +121,11 @@ impl History {
         self.calls.iter().map(|call| call.stamp).max().unwrap_or_default()
     }
 
+    /// Whether any of its calls wants something that has not ended.
+    pub fn has_wishes(&self) -> bool {
+        self.calls.iter().any(Call::is_wanted)
+    }
+
     /// How many calls it has.
     pub fn count(&self) -> usize {
         self.calls.len()
@@ -132,7 +139,15 @@ impl History {
         is_ending: bool,
     ) {
         let kind = if is_ending { Kind::Ending } else { Kind::Watch };
-        self.push(Call::new(stamp, owner, kind), [(subject, 0)], None);
+        // A disarming also says that its channel's funding is one, to a close that has not named it.
+        let funding = if let Subject::Channel(funding) = subject { Some(funding) } else { None };
+        let subjects = [subject].into_iter().chain(funding.map(Subject::Coin));
+        let copies = if let Subject::Copies(id) = subject { Some(id) } else { None };
+        self.push(
+            Call { copies, ..Call::new(stamp, owner, kind) },
+            subjects.map(|it| (it, 0)),
+            funding,
+        );
     }
 
     /// The last `rungs` of `txs` are a ladder's.
@@ -285,6 +300,7 @@ impl Call {
             is_state: false,
             has_fired: false,
             name: None,
+            copies: None,
             deadline: None,
             bid: None,
         }

@@ -91,7 +91,7 @@ impl Merge {
 
     /// No call of the backup gets a higher stamp than this. The node must follow it before its history is read.
     pub fn top(known: &Knowledge, backup: &History) -> Timestamp {
-        Timestamp(known.highest.max(backup.highest()).0 + backup.count() as u64)
+        Timestamp(known.highest.max(backup.highest()).0 + 2 * backup.count() as u64)
     }
 
     /// What is to be imported, and at which stamps.
@@ -110,7 +110,10 @@ impl Merge {
             if ruling.favours_backup(other) {
                 // A twin takes the place of the node's own call, which must stay one that no other store has seen.
                 let stands_for_both = other.is_twin_of(own) && own.stamp > self.node.seen_upto;
-                let lift = (other.stamp <= own.stamp || stands_for_both).then_some(other.stamp);
+                // A repeat ends only what came before its first call.
+                let is_first_open = own.name.is_some() && other.first > self.backup.seen_upto;
+                let from = if is_first_open { other.first } else { other.stamp };
+                let lift = (from <= own.stamp || stands_for_both).then_some(from);
                 lifts_from = lifts_from.into_iter().chain(lift).min();
             } else if self.is_left_out(own, other, ruling) {
                 plan.leave_out(other);
@@ -163,6 +166,9 @@ impl Merge {
                         false => between_wishes(own, other, mention.subject),
                     };
                     let is_taken_back = !other.is_wanted() && wanted_there.contains(&own.name);
+                    // A close's copies end at each change of its terms, which must not take the node's with them.
+                    let ruling =
+                        ruling.or(other.copies.filter(|_| is_taken_back).map(|_| Ruling::Node));
                     let ruling = ruling.map(|it| if is_taken_back { Ruling::Node } else { it });
                     let Some(ruling) = ruling else { continue };
                     // A repeat ends only what came before its first call.
@@ -209,10 +215,11 @@ impl Side {
         Self { is_shared: vec![false; history.count()], history, seen_upto }
     }
 
-    /// The stamps of the calls that the other store may not have seen.
+    /// The stamps of the calls that the other store may not have seen, and of those that they repeat.
     fn unseen(&self) -> impl Iterator<Item = Timestamp> {
         let calls = self.history.calls.iter().enumerate();
-        calls.filter(|(place, _)| self.is_unseen(*place)).map(|(_, call)| call.stamp)
+        let unseen = calls.filter(|(place, _)| self.is_unseen(*place));
+        unseen.flat_map(|(_, call)| [call.first, call.stamp]).filter(|it| *it > self.seen_upto)
     }
 
     fn is_unseen(&self, place: usize) -> bool {
@@ -240,7 +247,12 @@ fn between_wishes(own: &Call, other: &Call, subject: Subject) -> Option<Ruling> 
         }
         (true, false) => (own, other),
         (false, true) => (other, own),
-        (false, false) => return None,
+        // A channel keeps one tombstone. The node's must outlast a merge that is cut short, to be ruled on again.
+        (false, false) => {
+            let are_disarmings =
+                matches!(subject, Subject::Channel(_)) && own.name.or(other.name).is_none();
+            return are_disarmings.then_some(Ruling::Node);
+        }
     };
     // That tombstone may stand for a close's revocation, so no ruling puts it below the close.
     let is_of_close = matches!(subject, Subject::Copies(_)) && wanted.kind == Kind::Close;
@@ -260,7 +272,7 @@ fn between_wishes(own: &Call, other: &Call, subject: Subject) -> Option<Ruling> 
 /// The same for two that spend one coin by different transactions. The later ends the other only if it pays more.
 fn between_rivals(own: &Call, other: &Call) -> Option<Ruling> {
     let is_node_dearer = own.bid.zip(other.bid).is_some_and(|(own, other)| own.outdoes(other));
-    let matters = own.owner == other.owner && own.name != other.name;
+    let matters = own.owner == other.owner && own.name.zip(other.name).is_some_and(|(a, b)| a != b);
     (matters && (own.is_wanted() || other.is_wanted())).then_some(match (own.kind, other.kind) {
         _ if !own.is_wanted() || !other.is_wanted() => Ruling::Wanted,
         (Kind::Guard, _) => Ruling::Node,

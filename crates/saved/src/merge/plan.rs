@@ -28,6 +28,8 @@ pub struct MergePlan {
     lifted: BTreeMap<Timestamp, Timestamp>,
     /// The highest stamp that each of these calls may have.
     lowered: BTreeMap<Timestamp, Timestamp>,
+    /// The same for the tombstones of rows' copies.
+    lowered_copies: BTreeMap<u64, Timestamp>,
     /// The records that could only undo something of the node's. A remainder has the stamp of its whole.
     left_out: Keys,
     /// The closes and the firings that are [amended](super::amendments): the node's, and the backup's.
@@ -52,12 +54,15 @@ impl MergePlan {
 
     /// Makes a call earlier than the node's `winner`. It comes after the lifting.
     pub(super) fn put_below(&mut self, call: &Call, winner: Timestamp) {
-        if call.fate != Fate::Stands {
+        let below = Timestamp(winner.0.saturating_sub(1));
+        if let Some(id) = call.copies {
+            self.lowered_copies.entry(id).and_modify(|it| *it = below.min(*it)).or_insert(below);
+        } else if call.fate != Fate::Stands {
             if *self.lifted.get(&call.stamp).unwrap_or(&call.stamp) >= winner {
                 self.leave_out(call);
             }
         } else if self.stamp_for(call.stamp) >= winner {
-            self.lowered.insert(call.stamp, Timestamp(winner.0.saturating_sub(1)));
+            self.lowered.insert(call.stamp, below);
         }
     }
 
@@ -90,6 +95,7 @@ impl MergePlan {
     pub fn is_plain(&self) -> bool {
         self.lifted.is_empty()
             && self.lowered.is_empty()
+            && self.lowered_copies.is_empty()
             && self.left_out.is_empty()
             && self.held[1].is_empty()
             && self.awake[1].is_empty()
@@ -106,7 +112,11 @@ impl MergePlan {
             if is_left_out {
                 return None;
             }
-            return rows.export_with(|it| self.stamp_for(it), is_held).map(Cow::Owned).or(same);
+            let restamp = |stamp, copies: Option<u64>| {
+                let most = copies.and_then(|id| self.lowered_copies.get(&id));
+                most.into_iter().copied().fold(self.stamp_for(stamp), Timestamp::min)
+            };
+            return rows.export_with(restamp, is_held).map(Cow::Owned).or(same);
         }
         let Ok(Import { mut body, record_state }) = Import::decode(bytes) else { return same };
         let record = &mut body.record;
@@ -137,6 +147,8 @@ impl MergePlan {
         }
         record.timestamp = new;
         // A lifted repeat stays one, and ends nothing that its first call did not.
+        record.repeats_since =
+            *self.lifted.get(&record.repeats_since).unwrap_or(&record.repeats_since);
         if record.repeats_since >= new {
             record.repeats_since = Timestamp(0);
         }

@@ -45,3 +45,16 @@ fn a_conflict_has_its_rival_and_height_although_its_block_is_not_kept() {
     });
     assert_eq!(Vec::from_iter(conflicts), [(1, vec![rival])]);
 }
+
+#[test]
+fn a_slot_takes_its_next_state_beside_records_that_only_seem_to_have_the_last() {
+    Room::cramp();
+    let mut rig = Rig { audit: None, ..rig() };
+    (100..160).for_each(|nth| _ = rig.submit(&[&payment(nth, 1_000)]).unwrap());
+    for sequence in 0..30 {
+        let txs = vec![spend(&[coin(0)], 1_000 + sequence).lock_time(500).build()];
+        let funding = Some(coin(0).outpoint);
+        rig.arm_state(crate::Arming { txs, ladder: None, rung_is_goal: false, funding }, sequence);
+    }
+    assert_eq!(rig.saved.watch_stats().armed, 1);
+}

@@ -306,8 +306,14 @@ impl Armed {
 
     /// Borrows no parent that `is_saved` apart, so that its wallet can still end it.
     pub(crate) fn leave_out_parents(&mut self, is_saved: impl Fn(Txid) -> bool) {
-        let saved = Vec::from_iter(self.loans.extract_if(.., |txid| is_saved(*txid)));
-        self.ancestors.retain(|tx| !saved.contains(&tx.txid()));
+        self.loans.retain(|txid| !is_saved(*txid));
+    }
+
+    /// Borrows what a copy does, and so no longer awaits that.
+    pub(super) fn take_loans(&mut self, copy: &Self) {
+        self.awaited.retain(|txid| !copy.loans.contains(txid));
+        self.loans.retain(|txid| !copy.loans.contains(txid));
+        self.loans.extend(&copy.loans);
     }
 
     /// Its deadline, in blocks after its start.
@@ -387,13 +393,14 @@ impl Armed {
     }
 
     /// A repeat waits for the same parents as the arming before it, counts from the same block, and keeps
-    /// its witnesses, its ancestors and all that it does not say anew.
-    pub(super) fn follow(&mut self, earlier: &Self) {
-        self.awaited.retain(|txid| !earlier.loans.contains(txid));
-        self.loans.retain(|txid| !earlier.awaited.contains(txid) && !earlier.loans.contains(txid));
-        self.loans.extend(&earlier.loans);
+    /// its witnesses, its ancestors and all that it does not say anew. One that `is_copy` may have been the first, and
+    /// keeps its loans.
+    pub(super) fn follow(&mut self, earlier: &Self, is_copy: bool) {
+        self.loans.retain(|txid| is_copy || !earlier.awaited.contains(txid));
+        self.take_loans(earlier);
         self.is_suspect |= earlier.is_suspect;
-        let awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
+        let mut awaited = BTreeSet::from_iter(self.awaited.iter().chain(&earlier.awaited).copied());
+        awaited.retain(|txid| !self.loans.contains(txid));
         (self.awaited, self.height) = (Vec::from_iter(awaited), earlier.height);
         let Particulars { memo, goal, funding, .. } =
             self.particulars().over(&earlier.particulars());

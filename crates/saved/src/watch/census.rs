@@ -50,7 +50,7 @@ impl Census {
         add(&mut usage.ancestor_bytes, item.lent().map_or(0, Lent::disk_bytes));
         match Kind::of(item) {
             Some(_) => add(&mut usage.tombstones, 1),
-            None if item.is_tombstone() => add(&mut usage.unpaid_armed_bytes, MARK_BYTES),
+            None if item.is_tombstone() => add(&mut usage.mark_bytes, MARK_BYTES),
             None => {}
         }
         if let Some(armed) = item.armed() {

@@ -20,7 +20,7 @@ use super::table::Table;
 use crate::calls::Calls;
 use crate::context::Context;
 use crate::log::patience_for;
-use crate::records::Records;
+use crate::reconciler::Reconciler;
 use crate::{CallId, Reply, Routing, SavedSettings, StorageError, Submitter, Timestamp, WriteId};
 
 pub(super) struct Changes {
@@ -154,10 +154,11 @@ impl Changes {
         &mut self,
         table: &Table,
         removals: &Removals,
-        (line, records): (&mut Calls, &mut Records),
+        (line, reconciler): (&mut Calls, &mut Reconciler),
         cx: &mut Context<'_>,
     ) {
-        self.disarmed.drain(..).for_each(|id| line.await_members(id, records.highest_index(), cx));
+        let index = reconciler.records.highest_index();
+        self.disarmed.drain(..).for_each(|id| line.await_members(id, index, cx));
         let mut may_judge = cx.log.as_ref().is_none_or(|log| log.may_judge());
         if let Some(UnderWay { way: Way::Logged { until, .. }, calls, .. }) = &mut self.under_way
             && *until <= cx.clock.now
@@ -180,8 +181,9 @@ impl Changes {
         if self.under_way.is_some() || self.waiting.is_empty() {
             return;
         }
-        self.quota.fired_bytes = records.stats().fired_bytes;
-        let (entry, calls) = self.draft((table, removals, records), line, cx);
+        self.quota.fired_bytes = reconciler.records.stats().fired_bytes;
+        let (entry, calls) = self.draft((table, removals, reconciler), line, cx);
+        let records = &mut reconciler.records;
         if calls.is_empty() {
             return;
         }
@@ -285,7 +287,7 @@ impl Changes {
 
     fn draft(
         &mut self,
-        state: (&Table, &Removals, &Records),
+        state: (&Table, &Removals, &Reconciler),
         line: &mut Calls,
         cx: &Context<'_>,
     ) -> (Entry, Vec<Waiting>) {
@@ -296,7 +298,9 @@ impl Changes {
         {
             let arming = call.change.next_item().and_then(|item| item.armed()).zip(call.after);
             let is_late = call.change.source == Source::Call
-                && arming.is_some_and(|(armed, after)| is_overtaken(armed, after, line, state.2));
+                && arming.is_some_and(|(armed, after)| {
+                    is_overtaken(armed, after, line, &state.2.records)
+                });
             let quota = (!call.is_begun && call.id.is_some()).then_some(self.quota);
             let (batch, committed) = (call.change.batch, draft.entry.judged_at);
             let outcome = if batch.is_some_and(|batch| line.is_halted(batch)) {
@@ -316,7 +320,7 @@ impl Changes {
                 }
             }
         }
-        draft.entry.trim_tombstones(state.0, &state.2.catalog);
+        draft.entry.trim_tombstones(state.0, &state.2.records.catalog);
         (draft.entry, calls)
     }
 

@@ -15,17 +15,25 @@ use super::row::{Key, Row, Shown};
 use super::shown::Signs;
 use super::slots::RowSlot;
 use super::table::read;
+use crate::calls::firing::Standing;
+use crate::context::Context;
+use crate::reconciler::Reconciler;
+use crate::record::Fired;
 use crate::{BadClaim, Claim, Reply, StorageError, Submitter};
 
 /// Judges the armings of one entry.
 pub(super) struct Vetting<'a> {
     signs: Signs<'a>,
+    has_ended: Box<HasEnded<'a>>,
+    /// The rows that would stand in the present arming's way, if later calls had not ended them.
+    overruled: BTreeMap<RowSlot, u64>,
     /// The timed ones that it has let in, by the coins that they spend.
     timed: BTreeMap<Submitter, Spendings>,
     /// The same for the closes in slots, by their fundings: each one's slot, and a txid that names it.
     closes: BTreeMap<(Submitter, OutPoint), (Txid, Txid)>,
 }
 
+type HasEnded<'a> = dyn Fn(&Fired) -> Result<bool, StorageError> + 'a;
 type Spendings = BTreeMap<OutPoint, Vec<Spending>>;
 
 /// One record's spend of a coin.
@@ -37,13 +45,33 @@ struct Spending {
 }
 
 impl<'a> Vetting<'a> {
-    pub fn new(signs: Signs<'a>) -> Self {
-        Self { signs, timed: BTreeMap::new(), closes: BTreeMap::new() }
+    pub fn new(signs: Signs<'a>, reconciler: &'a Reconciler, cx: &'a Context<'_>) -> Self {
+        let has_ended =
+            |row: &Fired| Ok(matches!(row.standing(reconciler, cx)?, Standing::Ended(_)));
+        let (overruled, timed, closes) = Default::default();
+        Self { signs, has_ended: Box::new(has_ended), overruled, timed, closes }
     }
 
-    pub fn vet(&mut self, armed: &Armed) -> Result<(), Box<Reply>> {
-        let fault = self.fault_in(armed).map_err(Reply::StorageFailed)?;
-        fault.map_or(Ok(()), |it| Err(Reply::Misarmed(it).into()))
+    /// Returns the slots and serials of the rows that must go with it. They have ended, but a restore could revive them.
+    pub fn vet(&mut self, armed: &Armed) -> Result<BTreeMap<RowSlot, u64>, Box<Reply>> {
+        let fault = self.fault_in(armed);
+        let overruled = std::mem::take(&mut self.overruled);
+        fault
+            .map_err(Reply::StorageFailed)?
+            .map_or(Ok(overruled), |it| Err(Reply::Misarmed(it).into()))
+    }
+
+    /// Whether a row in the arming's way is still wanted.
+    fn stands(&mut self, slot: RowSlot, row: Option<&Row>) -> Result<bool, StorageError> {
+        let table = self.signs.table;
+        let Some((row, armed)) = row.and_then(|row| Some((row, row.item.armed()?))) else {
+            return Ok(false);
+        };
+        let Ok(arming) = armed.open() else { return Ok(true) };
+        let has_ended = !table.is_own(slot)
+            && (self.has_ended)(&row.fired(armed, arming, table.index_of(slot, row)))?;
+        self.overruled.extend(has_ended.then_some((slot, row.serial)));
+        Ok(!has_ended)
     }
 
     fn fault_in(&mut self, armed: &Armed) -> Result<Option<BadClaim>, StorageError> {
@@ -158,6 +186,7 @@ impl<'a> Vetting<'a> {
                 && Shown::of(other).is_some_and(|it| it.key != key)
                 && other.id() != armed.id()
                 && other.open().is_ok_and(|it| is_close(&it))
+                && self.stands(slot, row.as_ref())?
             {
                 return Ok(Some(BadClaim::OtherSlot(name_of(other))));
             }
@@ -208,7 +237,9 @@ impl<'a> Vetting<'a> {
             let Some((other, arming)) = other.and_then(|it| Some((it, it.open().ok()?))) else {
                 continue;
             };
-            if let Some(fault) = contest(&own, &spendings(other, &arming)) {
+            if let Some(fault) = contest(&own, &spendings(other, &arming))
+                && self.stands(slot, row.as_ref())?
+            {
                 return Ok(Some(fault));
             }
         }

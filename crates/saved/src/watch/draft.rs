@@ -21,6 +21,7 @@ use super::slots::{RowSlot, RowSlotSet};
 use super::table::{Table, read};
 use crate::account::{Charge, Purpose};
 use crate::context::Context;
+use crate::reconciler::Reconciler;
 use crate::records::Records;
 use crate::{
     Ending, ImportOutcome, Reply, SavedSettings, StorageError, Submitter, Timestamp, Usage,
@@ -105,10 +106,11 @@ impl Quota {
 impl<'a> PendingEntry<'a> {
     /// The table gets `fresh_id` if it has none yet.
     pub fn new(
-        (table, removals, records): (&'a Table, &'a Removals, &'a Records),
+        (table, removals, reconciler): (&'a Table, &'a Removals, &'a Reconciler),
         (fresh_id, quota): (u64, Quota),
         cx: &'a Context<'_>,
     ) -> Self {
+        let records = &reconciler.records;
         // The write of an import must take that to the ceiling.
         records.store.stamps.leave_room(cx.clock);
         // An old disk may have used those before, and a cursor from then would cover the new rows.
@@ -131,7 +133,7 @@ impl<'a> PendingEntry<'a> {
             ended: BTreeSet::new(),
             hold: table.hold(),
             signs,
-            vetting: Vetting::new(signs),
+            vetting: Vetting::new(signs, reconciler, cx),
             may_revert: !cx.has_fourth_format(),
             watched: table.watched_count(),
             armed_bytes: table.armed_bytes,
@@ -162,17 +164,20 @@ impl<'a> PendingEntry<'a> {
         after: Option<u64>,
         quota: Option<Quota>,
     ) -> Result<(), Box<Reply>> {
-        if let Some(Item::Armed(armed)) =
-            change.next_item().filter(|_| change.source == Source::Call)
-        {
-            self.vetting.vet(armed)?;
-        }
+        let arming =
+            change.next_item().and_then(Item::armed).filter(|_| change.source == Source::Call);
+        let overruled = arming.map(|armed| self.vetting.vet(armed)).transpose()?;
         if let Some(limit) =
             quota.and_then(|quota| self.exceeded_by(change, quota.for_source(change.source)))
         {
             return Err(Reply::Watching(Err(limit)).into());
         }
         self.class = Some((change.source, change.is_removal()));
+        for (slot, serial) in
+            overruled.into_iter().flatten().filter(|it| !self.ended.contains(&it.0))
+        {
+            change.steps.push_front(Step::End { slot, serial, ending: Some(Ending::Superseded) });
+        }
         // A call that has seen the whole log is never late.
         let after = after.filter(|after| *after < self.entry.judged_at);
         let before = (self.entry.rows.len(), self.entry.findings.len(), self.hold);
@@ -237,7 +242,10 @@ impl<'a> PendingEntry<'a> {
             let copy = self.copy_of(item).ok().flatten();
             let earlier = copy.as_ref().and_then(|(_, row)| row.item.armed());
             let own = own.and_then(|(it, used)| {
-                it.charge(&used, charge_of(armed, earlier, freed_bytes)).err()
+                let opens_slot = item.claim().is_some()
+                    && self.logged_claims(item).is_ok_and(|rows| rows.is_empty());
+                let purpose = if opens_slot { Purpose::Slot } else { Purpose::Arming };
+                it.charge(&used, charge_of((armed, purpose), earlier, freed_bytes)).err()
             });
             let shared = (is_over.then_some(WatchLimit::Armed(quota.armed_bytes)))
                 .or(is_crowded.then_some(WatchLimit::Crowded));
@@ -282,9 +290,8 @@ impl<'a> PendingEntry<'a> {
         change: &mut WatchChange,
     ) -> Result<bool, StorageError> {
         let id = item.id();
-        let is_unreadable = self.may_revert
-            && matches!(item, Item::Tombstone(Removal::Copies(..), _) | Item::Lent(_));
-        if self.added.contains(&id) || is_unreadable {
+        let is_recent = matches!(item, Item::Tombstone(Removal::Copies(..), _) | Item::Lent(_));
+        if self.added.contains(&id) || self.may_revert && is_recent {
             return Ok(true);
         }
         let (copy, mut tombstones) =
@@ -304,7 +311,9 @@ impl<'a> PendingEntry<'a> {
             }
             return Ok(true);
         }
-        if is_copy && stamp.is_none() {
+        if is_copy && self.takes_terms(copy.as_ref(), (&item, stamp), change)? {
+            return Ok(true);
+        } else if is_copy && stamp.is_none() {
             stamp = Some(self.stamp_of_old(&item));
             item = copy.as_ref().map_or(item, |(_, held)| held.item.clone());
         }
@@ -321,7 +330,7 @@ impl<'a> PendingEntry<'a> {
         }
         let is_disputed = change.credit == Credit::Disputed;
         if let Item::Armed(new) = &mut item {
-            earlier.inspect(|old| new.follow(old));
+            earlier.inspect(|old| new.follow(old, is_copy));
             new.is_suspect |= is_disputed && !new.is_close();
         }
         // A dispute is about that very call, and says nothing of its wallet's next.
@@ -647,10 +656,14 @@ impl<'a> PendingEntry<'a> {
 }
 
 /// That of an arming which may repeat an `earlier` one, and outranks so many bytes in its slot.
-fn charge_of(armed: &Armed, earlier: Option<&Armed>, outranked_bytes: u64) -> Charge {
+fn charge_of(
+    (armed, purpose): (&Armed, Purpose),
+    earlier: Option<&Armed>,
+    outranked_bytes: u64,
+) -> Charge {
     let mut stored = armed.clone();
-    earlier.inspect(|earlier| stored.follow(earlier));
+    earlier.inspect(|earlier| stored.follow(earlier, false));
     let freed_bytes = earlier.map_or(0, Armed::disk_bytes) + outranked_bytes;
-    let (purpose, added_bytes) = (Purpose::Arming, stored.disk_bytes());
-    Charge { purpose, added_bytes, replaced_bytes: freed_bytes, freed_bytes }
+    let added_bytes = stored.disk_bytes();
+    Charge { purpose, added_bytes, replaced_bytes: freed_bytes, freed_bytes, fee_sat: 0 }
 }

@@ -156,15 +156,18 @@ impl WatchChange {
     /// The bytes of an import with other stamps, if anything differs. A hold at its start says that it `is_disputed`.
     pub(crate) fn export_with(
         self,
-        restamp: impl Fn(Timestamp) -> Timestamp,
+        restamp: impl Fn(Timestamp, Option<u64>) -> Timestamp,
         is_disputed: bool,
     ) -> Option<Vec<u8>> {
         let hold = is_disputed.then(|| (Stamped(Item::Hold(Hold::default()), None), None));
         let (mut items, mut is_changed) = (Vec::from_iter(hold), is_disputed);
         for step in self.steps {
             let Step::Add(Stamped(item, stamp), finding) = step else { continue };
-            is_changed |= stamp.map(&restamp) != stamp;
-            items.push((Stamped(item, stamp.map(&restamp)), finding.map(|it| *it)));
+            let copies =
+                if let Item::Tombstone(Removal::Copies(_, id), _) = item { Some(id) } else { None };
+            let new = stamp.map(|it| restamp(it, copies));
+            is_changed |= new != stamp;
+            items.push((Stamped(item, new), finding.map(|it| *it)));
         }
         is_changed.then(|| record_of(&items))
     }

@@ -543,7 +543,7 @@ impl Watcher {
             cx,
         );
         self.adoption.run_slice((&mut self.table, &mut self.scan), &mut reconciler.records, cx);
-        self.changes.advance(&self.table, &self.removals, (calls, &mut reconciler.records), cx);
+        self.changes.advance(&self.table, &self.removals, (calls, reconciler), cx);
     }
 
     /// Does one slice of the scan. It may have a job to give.

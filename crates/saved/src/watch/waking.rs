@@ -194,6 +194,7 @@ impl Waking {
             && !parts.table.closes.contains(slot)
             && row.item.subjects().all(|it| records.catalog.candidates(it).next().is_none())
         {
+            parts.table.stranded.remove(slot);
             self.follow_funding((slot, &row), parts, cx);
             return Ok(());
         }

@@ -19,6 +19,7 @@ use crate::calls::draft::{PendingRecord, Then};
 use crate::calls::effects::remainders;
 use crate::calls::line::{Halt, Ticket};
 use crate::calls::pairing::Paired;
+use crate::calls::quota::Quota;
 use crate::calls::relations::Handle;
 use crate::calls::request::{ImportOutcome, Request};
 use crate::calls::stop::Stop;
@@ -242,6 +243,7 @@ impl Calls {
         {
             return Ok(Outcome::Blocked);
         }
+        Quota::shed_unasked(&mut draft, &self.writing, &reconciler.records);
         let size = Entry::new(Serial(0), &draft.body.record, draft.body.encode().len());
         if let Some(call) = call.filter(|call| !call.is_free) {
             draft = self.quota.admit(

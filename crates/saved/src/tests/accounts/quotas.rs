@@ -311,3 +311,68 @@ fn the_ancestors_of_armings_take_one_more_quota_at_most_and_none_of_anothers() {
         assert!(rig.usage_of(ALICE).ancestor_bytes > 50_000);
     }
 }
+
+#[test]
+fn confirmed_ancestors_that_it_never_sent_refuse_no_account_a_rescue() {
+    let payout = spend(&[coin(1)], 60_000).outputs(900).build();
+    let close = |nth: u32| spend(&[coin(100 + nth), Utxo::of(&payout, nth)], 1_000).build();
+    for (mut rig, is_armed) in
+        [false, true].into_iter().flat_map(|it| lone_and_leader().map(|rig| (rig, it)))
+    {
+        rig.mine(&[&payout]);
+        let closes = Vec::from_iter((0..60).map(close));
+        if is_armed {
+            closes.iter().for_each(|tx| _ = rig.arm_as(by(ALICE), due(vec![tx.clone()])).unwrap());
+        } else {
+            let calls =
+                Vec::from_iter(closes.iter().map(|tx| rig.call_in(by(ALICE), package(&[tx]))));
+            assert!(calls.into_iter().all(|call| rig.reply(call).refusal().is_none()));
+        }
+        rig.mine(&Vec::from_iter(&closes));
+        let usage = rig.usage_of(ALICE);
+        let unpaid_bytes = usage.unpaid_bytes + usage.unpaid_armed_bytes;
+        assert!((QUOTA_BYTES / 4..QUOTA_BYTES * 3 / 4).contains(&unpaid_bytes), "{usage:?}");
+    }
+}
+
+#[test]
+fn an_unpaid_past_refuses_no_rescue_that_pays_for_its_size_until_it_fills_three_quotas() {
+    for mut rig in lone_and_leader() {
+        let mut coins = 10..;
+        for pad in [100_000, 10_000, 5_000] {
+            while let rungs = padded_rungs(coins.next().unwrap(), pad)
+                && rig.fits(ALICE, ladder(rungs.clone()))
+            {
+                rig.mine(&[&rungs[0]]);
+            }
+        }
+        // Each pays for its size, and then loses to a rival.
+        let mut count = 0;
+        while let index = coins.next().unwrap()
+            && rig
+                .fits(ALICE, package(&[&spend(&[coin(index)], 20_000).witness_pad(50_000).build()]))
+        {
+            rig.mine(&[&spend(&[coin(index)], 500).build()]);
+            count += 1;
+        }
+        assert!(count >= 5, "{count}");
+        assert!(rig.usage_of(ALICE).unpaid_bytes <= 3 * QUOTA_BYTES);
+    }
+}
+
+#[test]
+fn old_slots_refuse_only_a_new_slot() {
+    let [mut rig, _] = lone_and_leader();
+    let arm = |rig: &mut Rig, slot: u32, sequence| {
+        let claim = Some(Claim { slot: slot.to_string().parse().unwrap(), sequence });
+        let memo = Memo { claim, ..Memo::default() }.shared();
+        let answer = rig.arm_as(Sequence { memo, ..by(ALICE) }, sleeper(1, 1_000 + sequence, 0));
+        rig.change_as(ALICE, WatchChange::disarm_channel(coin(1).outpoint));
+        answer
+    };
+    let refusal = (0..10_000).find_map(|slot| arm(&mut rig, slot, 1).err()).unwrap();
+    assert!(refusal.to_string().contains("slots"), "{refusal}");
+    assert!(rig.usage_of(ALICE).unpaid_armed_bytes > QUOTA_BYTES * 19 / 10);
+    arm(&mut rig, 0, 2).unwrap();
+    (10..12).for_each(|it| _ = rig.arm_as(by(ALICE), sleeper(it, 1_000, 100_000)).unwrap());
+}

@@ -12,7 +12,7 @@ pub(super) fn unnamed(tx: &Tx) -> Arming {
 }
 
 impl Rig {
-    pub(super) fn arm_state(&mut self, arming: Arming, sequence: u64) {
+    pub(in crate::tests) fn arm_state(&mut self, arming: Arming, sequence: u64) {
         self.change(self.arming_in(arming, Some(("channel", sequence))));
     }
 

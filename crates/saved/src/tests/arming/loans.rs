@@ -154,3 +154,19 @@ fn a_close_that_has_lost_a_parent_is_at_risk_once_its_time_has_come() {
         assert_eq!((rig.state(&close.txs[0]), rig.hazards()), (Some(Pooled), vec![]));
     }
 }
+
+#[test]
+fn a_borrowed_parent_brings_its_own_parent_although_that_is_saved() {
+    let mut rig = Rig { audit: None, ..rig() };
+    rig.submit(&[&payout()]).unwrap();
+    assert!(rig.relay(&[&change()]));
+    let coins = [Utxo::of(&cheat(), 0), Utxo::of(&payout(), 1), Utxo::of(&change(), 0)];
+    let justice = spend(&coins, 5_000).build();
+    rig.arm(package(&justice));
+    // Both may be evicted, and the one needs the other then.
+    assert!(rig.ancestor_bytes() > u64::from(payout().size() + change().size()));
+    rig.lose_pool();
+    assert!(rig.relay(&[&cheat()]));
+    rig.finish();
+    assert_eq!(rig.state(&justice), Some(Pooled));
+}

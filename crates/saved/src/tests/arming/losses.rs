@@ -141,3 +141,44 @@ fn the_disk_is_told_to_keep_abandonments_and_disarmings_twice_and_nothing_else()
     rig.answer(Request::Abandon(spend(&[Utxo::of(&cheat, 0)], 900).build().txid()));
     assert_eq!((endings(&mut rig), rig.rows().1), (5, 0), "the abandonment, and the tombstone");
 }
+
+#[test]
+fn a_superseded_row_that_waits_for_a_restore_yields_to_an_arming_or_an_abandonment_for_good() {
+    let timed = |fee_sat| spend(&[coin(0)], fee_sat).lock_time(3).build();
+    let (first, second, resent) = (timed(2_000), timed(2_500), spend(&[coin(0)], 5_000).build());
+    for (is_abandoned, is_restarted) in [(false, false), (false, true), (true, false)] {
+        let [mut home, mut emptied] = [(); 2].map(|()| Rig { audit: None, ..rig() });
+        home.submit(&[&resent]).unwrap();
+        emptied.disk.set_loss(Some(Loss::Missing));
+        emptied.take_key_of(&home);
+        emptied.arm(package(&first));
+        let with_first = emptied.backup();
+        emptied.submit(&[&resent]).unwrap();
+        is_restarted.then(|| emptied.restart());
+        match is_abandoned {
+            true => assert!(matches!(
+                emptied.answer(Request::Abandon(first.txid())),
+                Reply::Abandoned(Ok(()))
+            )),
+            false => emptied.arm(package(&second)),
+        }
+        emptied.restore(&[home.backup(), with_first].concat());
+        assert_eq!((emptied.state(&first), emptied.rows().1), (None, usize::from(!is_abandoned)));
+    }
+}
+
+#[test]
+fn a_record_that_is_armed_again_after_a_loss_gets_its_funding_from_the_restore() {
+    let close = spend(&[coin(0)], 2_000).lock_time(1).build();
+    for is_disarmed in [false, true] {
+        let [mut home, mut emptied] = [(); 2].map(|()| Rig { audit: None, ..rig() });
+        home.arm(package(&close));
+        emptied.disk.set_loss(Some(Loss::Missing));
+        emptied.take_key_of(&home);
+        emptied.arm(Arming { funding: None, ..package(&close) });
+        emptied.restore(&home.backup());
+        is_disarmed.then(|| emptied.change(disarm()));
+        emptied.mine(&[]);
+        assert_eq!(emptied.state(&close), (!is_disarmed).then_some(Pooled));
+    }
+}

@@ -120,6 +120,18 @@ impl Side {
     }
 
     fn merge(&mut self, backup: &Backup) -> MergePlan {
+        let plan = self.begin_merge(backup, usize::MAX);
+        for (run, stamp) in backup.knowledge.notes(plan.overlap) {
+            let note = self.notes.entry(run).or_default();
+            *note = stamp.max(*note);
+        }
+        self.heard.calls.extend(&backup.heard.calls);
+        self.heard.outdated.extend(&backup.heard.outdated);
+        plan
+    }
+
+    /// It is killed after so many of the backup's lines, or before it has noted them all.
+    fn begin_merge(&mut self, backup: &Backup, count: usize) -> MergePlan {
         let (own, theirs) = (self.backup(), history(&backup.lines));
         self.rig.saved.follow_stamp(Merge::top(&own.knowledge, &theirs));
         let ours = (history(&own.lines), &own.knowledge);
@@ -127,13 +139,7 @@ impl Side {
         println!("store {} takes store {}: {plan:?}", self.id[0], backup.id[0]);
         self.rig.restore(&Vec::from_iter(own.lines.iter().filter_map(|bytes| plan.amend(bytes))));
         let lines = backup.lines.iter().filter_map(|bytes| Some(plan.apply(bytes)?.into_owned()));
-        self.rig.restore(&Vec::from_iter(lines));
-        for (run, stamp) in backup.knowledge.notes(plan.overlap) {
-            let note = self.notes.entry(run).or_default();
-            *note = stamp.max(*note);
-        }
-        self.heard.calls.extend(&backup.heard.calls);
-        self.heard.outdated.extend(&backup.heard.outdated);
+        self.rig.restore(&Vec::from_iter(lines.take(count)));
         plan
     }
 
@@ -209,6 +215,12 @@ impl World {
         side
     }
 
+    /// The second store mostly begins from a backup of the first.
+    fn stand_in(&mut self) {
+        let (first, stands_in) = (self.side(0).backup(), self.calls.random_ratio(2, 3));
+        stands_in.then(|| self.side(1).merge(&first));
+    }
+
     fn take_calls(&mut self, among: &[usize], most: u32) {
         for _ in 0..self.calls.random_range(0..=most) {
             let place = among[self.calls.random_range(0..among.len())];
@@ -224,7 +236,10 @@ impl World {
 fn seeds(count: u64) -> impl Iterator<Item = u64> {
     let first = std::env::var("MERGE_SEED").map_or(0, |it| it.parse().unwrap());
     let count = std::env::var("MERGE_SEEDS").map_or(count, |it| it.parse().unwrap());
-    [752, 904, 2_225, 2_465].into_iter().filter(move |_| first == 0).chain(first..first + count)
+    [752, 904, 1_009, 1_479, 2_225, 2_465]
+        .into_iter()
+        .filter(move |_| first == 0)
+        .chain(first..first + count)
 }
 
 /// The second store stands in from a backup of the first, or begins empty. Its backup is merged twice.
@@ -235,8 +250,7 @@ fn no_clock_changes_the_disputes_of_a_merge_or_what_stays_wanted() {
         let outcomes = [0, 1, 2, 3].map(|clocks| {
             let mut world = World::new(seed, clocks);
             world.take_calls(&[0], 8);
-            let (first, stands_in) = (world.side(0).backup(), world.calls.random_ratio(2, 3));
-            stands_in.then(|| world.side(1).merge(&first));
+            world.stand_in();
             world.take_calls(&[0, 1], 14);
             let [node, other] = if world.calls.random_ratio(2, 3) { [0, 1] } else { [1, 0] };
             let backup = world.side(other).backup();
@@ -254,6 +268,55 @@ fn no_clock_changes_the_disputes_of_a_merge_or_what_stays_wanted() {
         outcomes.iter().for_each(|outcome| assert_eq!(*outcome, outcomes[0], "seed {seed}"));
     }
     assert!(disputes > 20, "{disputes}");
+}
+
+/// The wallet sends a payment at four fees, to either store and often twice.
+#[test]
+fn no_merge_revives_a_payment_that_was_bumped() {
+    let payments = [1, 2, 3, 4].map(|it| payment(4, 2_000 * it));
+    for (seed, clocks) in seeds(200).flat_map(|seed| [0, 1, 2].map(|it| (seed, it))) {
+        let (mut world, mut sent) = (World::new(seed, clocks), [None; 2]);
+        let stands_in_at = world.calls.random_range(0..6);
+        for step in 0..world.calls.random_range(2..9) {
+            if step == stands_in_at && sent[1].is_none() {
+                let first = world.side(0).backup();
+                world.side(1).merge(&first);
+                sent[1] = sent[0];
+            }
+            let place = world.calls.random_range(0..2);
+            let nth = sent[place].map_or(0, |it: usize| it + world.calls.random_range(0..2)).min(3);
+            println!("store {place}: payment {nth}");
+            assert!(world.side(place).rig.answer(lone(&payments[nth])).refusal().is_none());
+            sent[place] = Some(nth);
+        }
+        let (backup, dearest) = (world.side(1).backup(), sent.into_iter().flatten().max().unwrap());
+        let node = world.side(0);
+        assert_eq!(node.merge(&backup).disputes, BTreeSet::new(), "seed {seed}");
+        let wanted = Vec::from_iter(node.wanted().0.into_keys());
+        assert_eq!(wanted, [payments[dearest].txid()], "seed {seed}");
+    }
+}
+
+/// A merge may be killed at any line. Its repeat then leaves what a whole one would, and the two list its disputes.
+#[test]
+fn a_merge_that_is_cut_short_and_repeated_loses_no_wish() {
+    for seed in seeds(150) {
+        let outcomes = [false, true].map(|is_cut| {
+            let mut world = World::new(seed, 1 + seed % 3);
+            world.take_calls(&[0], 8);
+            world.stand_in();
+            world.take_calls(&[0, 1], 14);
+            let backup = world.side(1).backup();
+            let count = world.calls.random_range(0..=backup.lines.len());
+            let node = world.side(0);
+            let first = is_cut.then(|| node.begin_merge(&backup, count).disputes);
+            let disputes =
+                first.into_iter().flatten().chain(node.merge(&backup).disputes).collect();
+            node.check(&disputes, true, seed);
+            (disputes, node.wanted())
+        });
+        assert_eq!(outcomes[1], outcomes[0], "seed {seed}");
+    }
 }
 
 #[test]

@@ -7,10 +7,10 @@ use ferro_pool::blockers::Subject;
 
 use super::PendingEntry;
 use crate::watch::armed::Armed;
-use crate::watch::request::WatchChange;
-use crate::watch::row::{DORMANT, Item, Removal, Row};
+use crate::watch::request::{Source, WatchChange};
+use crate::watch::row::{Amendment, DORMANT, Item, Removal, Row};
 use crate::watch::slots::RowSlot;
-use crate::{Ending, StorageError, Timestamp};
+use crate::{Ending, ImportOutcome, StorageError, Timestamp};
 
 impl PendingEntry<'_> {
     /// A `new` copy with this stamp is about to take the place of the `old` one.
@@ -29,6 +29,40 @@ impl PendingEntry<'_> {
         }
     }
 
+    /// A repeat keeps the funding and the loans of an `earlier` copy, even if its store had lost that. Returns whether
+    /// the row has got any.
+    pub(super) fn takes_terms(
+        &mut self,
+        copy: Option<&(RowSlot, Row)>,
+        (earlier, stamp): (&Item, Option<Timestamp>),
+        change: &mut WatchChange,
+    ) -> Result<bool, StorageError> {
+        let is_later = |(slot, row): &&(RowSlot, Row)| {
+            Some(row.stamp) > stamp && !self.table.fired.contains(*slot)
+        };
+        let Some(((slot, row), earlier)) = copy.filter(is_later).zip(earlier.armed()) else {
+            return Ok(false);
+        };
+        let mut item = row.item.clone();
+        let Item::Armed(armed) = &mut item else { return Ok(false) };
+        armed.funding = armed.funding.or(earlier.funding);
+        if !self.may_revert && earlier.loans.iter().any(|txid| !armed.loans.contains(txid)) {
+            armed.take_loans(earlier);
+        }
+        if item == row.item {
+            return Ok(false);
+        }
+        let is_held =
+            self.table.holds_back(*slot, row) || row.is_copy && !self.table.closes.contains(*slot);
+        if is_held {
+            self.amend(Amendment::default(), false)?;
+        }
+        change.outcome = ImportOutcome::Saved;
+        self.added.insert(item.id());
+        self.write(item, (row.stamp, is_held), Some((*slot, row.clone())));
+        Ok(true)
+    }
+
     /// Its channel's tombstone is ending this row.
     pub(super) fn note_disarmed(&mut self, row: &Row) -> Result<(), StorageError> {
         let Some(armed) = row.item.armed() else { return Ok(()) };
@@ -37,7 +71,8 @@ impl PendingEntry<'_> {
         if found.is_empty() { Ok(()) } else { self.end_copies(armed, row.stamp) }
     }
 
-    /// Ends a row without a call. An abandoned one is here because the change with its tombstone has failed.
+    /// Ends a row that no call names. An abandoned one is here because the change with its tombstone has failed. One that an
+    /// arming overrules gets a tombstone too, since a restore could revive it beside that.
     pub(super) fn end_by_itself(
         &mut self,
         (slot, row): (RowSlot, &Row),
@@ -45,8 +80,11 @@ impl PendingEntry<'_> {
         change: &mut WatchChange,
     ) -> Result<(), StorageError> {
         self.end((slot, row), ending, change)?;
-        let abandoned = row.item.armed().filter(|_| ending == Some(Ending::Abandoned));
-        abandoned.map_or(Ok(()), |armed| self.end_copies(armed, row.stamp))
+        let is_final = ending == Some(Ending::Abandoned) || change.source == Source::Call;
+        row.item
+            .armed()
+            .filter(|_| is_final)
+            .map_or(Ok(()), |armed| self.end_copies(armed, row.stamp))
     }
 
     /// Sees to it that no copy of a row returns with this stamp or a lower one.

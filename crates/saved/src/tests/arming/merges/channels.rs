@@ -64,11 +64,6 @@ impl World {
         let has_funding = self.calls.random() || slot == Some("two");
         habit.unwrap_or(Terms { has_funding, slot })
     }
-
-    fn stand_in(&mut self) {
-        let (first, stands_in) = (self.side(0).backup(), self.calls.random_ratio(2, 3));
-        stands_in.then(|| self.side(1).merge(&first));
-    }
 }
 
 /// A state is revoked once the next is acknowledged at either store.
@@ -98,7 +93,10 @@ fn no_merge_leaves_a_revoked_state_free_or_holds_one_that_nothing_disputes() {
             world.side(node).rig.arm(Arming { funding, ..package(&bystander()) });
             let backup = world.side(other).backup();
             let side = world.side(node);
+            let first =
+                (seed % 3 == 0).then(|| side.begin_merge(&backup, seed as usize % 5).disputes);
             let mut disputes = side.merge(&backup).disputes;
+            disputes.extend(first.into_iter().flatten());
             disputes.retain(|it| (1..=latest).any(|number| state(number).txid() == it.txid));
 
             let sent = side.sent_states(latest);
@@ -144,6 +142,7 @@ fn no_merge_ends_a_justice_that_has_fired_at_either_store() {
             }
             let [node, other] = if world.calls.random() { [0, 1] } else { [1, 0] };
             let backup = world.side(other).backup();
+            (seed % 3 == 0).then(|| world.side(node).begin_merge(&backup, seed as usize % 5));
             [(); 2].map(|()| {
                 let plan = world.side(node).merge(&backup);
                 let kept = justices.each_ref().map(|it| world.side(node).rig.state(it).is_some());
@@ -232,6 +231,50 @@ fn a_record_keeps_the_funding_that_either_store_has_named() {
             assert_eq!(node.merge(&other.backup()).disputes, BTreeSet::new());
             node.rig.change(disarm());
             assert_eq!(node.rig.state(tx), None);
+        }
+    }
+}
+
+#[test]
+fn a_close_that_names_nothing_is_held_once_the_other_store_names_its_coin() {
+    let opening = spend(&[coin(7)], 500).build();
+    let funding = Utxo::of(&opening, 0);
+    let state = |number: u64| {
+        spend(std::slice::from_ref(&funding), 1_000 * number).lock_time(LOCK_HEIGHT).build()
+    };
+    for case in 0..8 {
+        let [is_unborn, is_disarmed, is_nodes] = [1, 2, 4].map(|bit| case & bit > 0);
+        for [mut old, mut new] in pairs() {
+            is_unborn.then(|| old.rig.arm(unnamed(&state(1))));
+            [&mut old, &mut new].into_iter().for_each(|it| it.rig.mine(&[&opening]));
+            (!is_unborn).then(|| old.rig.arm(unnamed(&state(1))));
+            new.rig.arm(Arming { funding: Some(funding.outpoint), ..package(&state(2)) });
+            is_disarmed.then(|| new.rig.change(WatchChange::disarm_channel(funding.outpoint)));
+            let (mut node, other) = if is_nodes { (old, new) } else { (new, old) };
+            assert!(node.merge(&other.backup()).disputes.contains(&contested(&state(1))), "{case}");
+            node.sent_states(0);
+            assert_eq!(node.rig.state(&state(1)), Some(Armed), "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_justice_keeps_the_fee_parent_that_either_store_had_pooled() {
+    let parent = payment(5, 500);
+    let justice = spend(&[Utxo::of(&cheat(), 0), Utxo::of(&parent, 0)], 5_000).build();
+    for (is_nodes, is_own_backup) in [(false, false), (true, false), (false, true)] {
+        for [mut keeper, mut waiter] in pairs() {
+            assert!(keeper.rig.relay(&[&parent]));
+            [&mut keeper, &mut waiter].into_iter().for_each(|it| it.rig.arm(package(&justice)));
+            keeper.rig.restart();
+            let (mut node, other) = if is_nodes { (keeper, waiter) } else { (waiter, keeper) };
+            match is_own_backup {
+                true => node.rig.restore(&other.backup().lines),
+                false => _ = node.merge(&other.backup()),
+            }
+            assert!(node.rig.relay(&[&cheat()]));
+            node.rig.finish();
+            assert_eq!(node.rig.state(&justice), Some(Pooled));
         }
     }
 }
