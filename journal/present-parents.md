@@ -44,7 +44,7 @@ The options were weighed by their arithmetic, for 100 channels whose fee coins c
 | Share rows in the store, and write the copies out in each exported record | No new kind of line, but an account could make a backup 250 times its quota. |
 | A row for each transaction, which others borrow by its txid | Chosen: 31 kB. It travels in logs, refills and backups as any row does. |
 
-The row goes when its count of borrowers falls to 0, or at six confirmations. An imported one waits ten minutes for its borrowers. Since the rows are shared, a record must not take from them what it awaits, or its channel's close.
+The row goes when its count of borrowers falls to 0, or at six confirmations. An imported one waits ten minutes for its borrowers. Since the rows are shared, a record must not take from them its channel's close, or what it awaited before they had it.
 
 No room is without end, so a record that is due but for a parent which it did not await is listed as `missing-ancestor`. That pages nobody, since any account could bring it about.
 

@@ -1,15 +1,11 @@
 # borrowed-child-of-a-saved-parent-is-missing
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of [the shared ancestors](arming-without-room-for-its-ancestors-sleeps.md)
 - **Cases:** `justice_fires_on_coins_of_a_saved_payment_and_of_its_pooled_child`
-- **Tests:** none
-
-## Known issue
-
-An armed record that spends coins of a saved payment and of that payment's unsaved child does not fire once both are evicted. Submit the child to the same node.
+- **Tests:** `a_borrowed_parent_brings_its_own_parent_although_that_is_saved`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ The specification counts a parent that lacks only fee, if it is saved or was poo
 
 By the code: `Armed::leave_out_parents` drops the saved payment from the ancestors, and `borrowed` in `watch/parents.rs` does not look among the saved records for it. The child then lacks its own parent.
 
-## Left to try
+## Fix
 
-Complete a borrowed family from the owner's saved records.
+A saved parent is no longer taken out of a borrowed family. It is still not borrowed for its own sake, and an abandonment still ends it.
+
+## Cost
+
+Such a parent is stored twice.

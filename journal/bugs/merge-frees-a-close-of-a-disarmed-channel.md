@@ -1,15 +1,11 @@
 # merge-frees-a-close-of-a-disarmed-channel
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of [the cure for disputed closes](disputed-close-without-a-slot-still-fires.md)
 - **Cases:** `merge_holds_a_close_whose_channel_the_other_store_has_disarmed`
-- **Tests:** none
-
-## Known issue
-
-A merge leaves a close free although the other store has disarmed its channel, if the node was not told its `funding`. Name `funding` in every arming.
+- **Tests:** `a_close_that_names_nothing_is_held_once_the_other_store_names_or_contests_its_coin`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ The manual says that a close or timed record which the other store has ended is 
 
 By the code: the tombstone mentions only `Subject::Channel`, and a row without `funding` mentions that outpoint only as `Subject::Coin`. So `doubted` in `merge/amendments.rs` never sees the two together.
 
-## Left to try
+## Fix
 
-Let an unseen disarming of a channel doubt each timed record that spends that outpoint.
+A disarming also mentions its outpoint as a coin, so it doubts each record without `funding` that spends that.
+
+## Cost
+
+Such a record is held although no `abandonarmed` would have ended it.

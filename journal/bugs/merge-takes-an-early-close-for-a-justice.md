@@ -1,15 +1,11 @@
 # merge-takes-an-early-close-for-a-justice
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of [the cure for disputed closes](disputed-close-without-a-slot-still-fires.md)
 - **Cases:** `merge_holds_a_disputed_close_that_is_older_than_its_funding`
-- **Tests:** none
-
-## Known issue
-
-A merge does not hold a disputed close that was armed before its funding existed, with neither a slot nor `funding`. Arm every close in a slot.
+- **Tests:** `a_close_that_names_nothing_is_held_once_the_other_store_names_or_contests_its_coin`, `two_justices_for_one_cheat_stay_free`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ The node armed state 41 before the funding transaction was sent. That confirmed,
 
 By the code: a row that awaited a parent, and has neither a slot nor `funding`, is a `Kind::Guard` in `merge/history.rs`. `doubted` looks only at a `Kind::Close`. A single store does [take such a record for a close](../../docs/spec.md#watching-and-arming) once it waits only for its locks.
 
-## Left to try
+## Fix
 
-Count it as a close in a merge when it has a lock, and the other store has armed a timed rival for a coin of the parent that it awaited. Two justices for one cheat must both stay free.
+In a merge, an arming without `funding` counts as a close if either store names its awaited coin as a funding. So it does if it has a lock time and one awaited parent, and either store has a timed spend of that coin armed.
+
+## Cost
+
+Two states that were both armed before their funding existed, and name nothing, still pass for justices. One store takes both of those too.

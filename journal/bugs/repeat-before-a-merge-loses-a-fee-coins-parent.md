@@ -1,15 +1,11 @@
 # repeat-before-a-merge-loses-a-fee-coins-parent
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of [the shared ancestors](arming-without-room-for-its-ancestors-sleeps.md)
 - **Cases:** `restored_justice_keeps_its_fee_coin_although_its_wallet_has_armed_it_again`
-- **Tests:** none
-
-## Known issue
-
-If a justice is armed again at a new node while its fee coin's parent is evicted, it never fires after the merge, and is not in `listatrisk`. Submit an unconfirmed fee coin's transaction to the same node.
+- **Tests:** `a_justice_keeps_the_fee_parent_that_either_store_had_pooled`, `a_next_record_borrows_a_fee_coins_parent_that_has_been_evicted_since_the_last`
 
 ## How it showed
 
@@ -21,6 +17,10 @@ By the code: the repeat awaits the evicted parent, and `Armed::follow` drops a l
 
 An arming never looks in its owner's borrowed rows either. So a channel's next state or justice that spends the same evicted coin awaits it too. The manual asks that such a parent be saved or pooled, but the call succeeds and nothing warns of it.
 
-## Left to try
+## Fix
 
-Let a loan of either arming win over the other's wait, unless that transaction spends the `funding`. Let an arming borrow what its owner's rows already lend.
+When an import meets a copy, a loan of either wins over the other's wait. And an arming borrows a missing parent that its owner's rows already lend, unless that spends its `funding`.
+
+## Cost
+
+A claim without `funding` may send a commitment that the pool had when another of its owner's records was armed.

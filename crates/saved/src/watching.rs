@@ -45,6 +45,7 @@ impl Saved {
         if let Ok(parents) = Parents::among(armed.awaited.clone(), &self.reconciler, cx) {
             armed.awaited = parents.missing;
         }
+        self.watcher.lend_awaited(&mut armed, submitter, &self.reconciler.records.store);
         armed.annotate(memo.as_deref().cloned().unwrap_or_default());
         let mut change = WatchChange::arm(armed).made_by(submitter, allowance);
         change.batch = batch;

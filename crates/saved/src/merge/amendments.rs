@@ -62,11 +62,15 @@ fn doubted<'a>(own: View<'a>, other: View<'a>) -> Vec<(&'a Mention, &'a Call)> {
     // What names a funding that it does not spend is a claim on that channel, and no state of it.
     let may_be_state = |it: &Call| it.slot.is_some() || it.is_state || !it.has_funding;
     let is_coin = matches!(own.1[0].subject, Subject::Coin(_));
-    // One that was armed before its funding existed looks like a justice, until some call names that coin.
+    // One that was armed before its funding existed looks like a justice, until some call names that coin, or
+    // arms a timed spend of it, which one store would have refused.
     let is_funding = own.1.iter().chain(other.1).any(|mention| mention.is_funding);
+    let is_timed = |(_, it): (_, &Call)| it.is_wanted_close() && !it.has_fired && !it.has_funding;
+    let is_contested = is_coin && calls(own).chain(calls(other)).any(is_timed);
     let is_at_stake = |(mention, call): &(&Mention, &Call)| {
         let is_fee_coin = is_coin && call.is_state && !mention.is_funding;
-        let is_close = call.kind == Kind::Close || call.kind == Kind::Guard && is_funding;
+        let is_close = call.kind == Kind::Close
+            || call.kind == Kind::Guard && (is_funding || is_contested && call.may_be_early);
         is_close && may_be_state(call) && !is_fee_coin
     };
     let closes = Vec::from_iter(calls(own).filter(is_at_stake).filter(|(_, it)| it.is_wanted()));

@@ -62,6 +62,8 @@ pub(super) struct Call {
     /// Whether it names a funding, and whether it spends that.
     pub has_funding: bool,
     pub is_state: bool,
+    /// Whether it has a lock time, and has awaited one parent, which may have been its funding.
+    pub may_be_early: bool,
     /// Whether it is an arming that has become a record.
     pub has_fired: bool,
     /// The last txid of its first rung, by which its wallet knows it, and the start of its top rung's.
@@ -226,6 +228,7 @@ impl History {
         if let Some(Trigger { awaited, .. }) = trigger {
             let claim = memo.and_then(|memo| memo.claim.as_ref());
             call.slot = claim.map(|it| NonZeroU64::MIN | start_of(it.key(call.owner)));
+            call.may_be_early = awaited.len() == 1 && txs.iter().any(|tx| tx.lock_time() > 0);
             call.has_funding = funding.is_some();
             call.is_state = funding.is_some_and(|it| spends.contains_key(&it));
             if !is_justice(txs.iter().copied(), (awaited, funding), memo) {
@@ -298,6 +301,7 @@ impl Call {
             slot: None,
             has_funding: false,
             is_state: false,
+            may_be_early: false,
             has_fired: false,
             name: None,
             copies: None,

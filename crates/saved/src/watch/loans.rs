@@ -7,6 +7,7 @@ use ferro_chain::{ChainView, Tx, Txid};
 use ferro_pool::blockers::Subject;
 use ferro_wire::Clock;
 
+use super::armed::Armed;
 use super::lent::Lent;
 use super::row::{Item, Row, SERIALS_PER_MS};
 use super::slots::RowSlot;
@@ -26,6 +27,16 @@ impl Table {
         let is_its = |it: &&Lent| (it.tx.txid(), it.owner) == (txid, owner);
         let rows = self.find_among(&self.lent, Subject::Tx(txid), |_| true, store)?;
         Ok(rows.iter().find_map(|(_, row)| Some(row.item.lent().filter(is_its)?.tx.clone())))
+    }
+
+    /// Has a new arming borrow the parents that it would await and that its owner's rows have. A channel's next state
+    /// spends the same fee coin, which may have been evicted since the last.
+    pub fn lend_awaited(&self, armed: &mut Armed, owner: Submitter, store: &Store) {
+        let is_lent = |txid: &mut Txid| {
+            let lent = self.lent((*txid, owner), store).ok().flatten();
+            lent.is_some_and(|tx| tx.outpoints().all(|coin| Some(coin) != armed.funding))
+        };
+        armed.loans.extend(armed.awaited.extract_if(.., is_lent));
     }
 
     /// Whether this row holds an ancestor that must stay. An import's borrowers may still be on their way.

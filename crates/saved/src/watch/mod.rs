@@ -233,6 +233,11 @@ impl Watcher {
         ArmedPage::read(query, &self.table, records)
     }
 
+    /// See [`Table::lend_awaited`].
+    pub fn lend_awaited(&self, armed: &mut Armed, owner: Submitter, store: &Store) {
+        self.table.lend_awaited(armed, owner, store);
+    }
+
     pub fn census(&self) -> &census::Census {
         &self.table.census
     }

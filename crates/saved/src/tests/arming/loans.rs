@@ -170,3 +170,17 @@ fn a_borrowed_parent_brings_its_own_parent_although_that_is_saved() {
     rig.finish();
     assert_eq!(rig.state(&justice), Some(Pooled));
 }
+
+#[test]
+fn a_next_record_borrows_a_fee_coins_parent_that_has_been_evicted_since_the_last() {
+    for mut rig in rigs(1 << 20) {
+        assert!(rig.relay(&[&payout()]));
+        let [last, next] = [10, 11].map(|channel| close(channel, Utxo::of(&payout(), channel)));
+        rig.arm(last);
+        rig.lose_pool();
+        rig.arm(next.clone());
+        rig.change(WatchChange::disarm_channel(coin(10).outpoint));
+        rig.pass_blocks(2);
+        assert_eq!(rig.state(&next.txs[0]), Some(Pooled));
+    }
+}

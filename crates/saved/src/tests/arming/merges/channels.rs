@@ -236,19 +236,22 @@ fn a_record_keeps_the_funding_that_either_store_has_named() {
 }
 
 #[test]
-fn a_close_that_names_nothing_is_held_once_the_other_store_names_its_coin() {
+fn a_close_that_names_nothing_is_held_once_the_other_store_names_or_contests_its_coin() {
     let opening = spend(&[coin(7)], 500).build();
     let funding = Utxo::of(&opening, 0);
     let state = |number: u64| {
         spend(std::slice::from_ref(&funding), 1_000 * number).lock_time(LOCK_HEIGHT).build()
     };
-    for case in 0..8 {
-        let [is_unborn, is_disarmed, is_nodes] = [1, 2, 4].map(|bit| case & bit > 0);
+    for case in (0..16).filter(|case| case & 10 != 10) {
+        let [is_unborn, is_disarmed, is_nodes, is_unnamed] = [1, 2, 4, 8].map(|bit| case & bit > 0);
         for [mut old, mut new] in pairs() {
             is_unborn.then(|| old.rig.arm(unnamed(&state(1))));
             [&mut old, &mut new].into_iter().for_each(|it| it.rig.mine(&[&opening]));
             (!is_unborn).then(|| old.rig.arm(unnamed(&state(1))));
-            new.rig.arm(Arming { funding: Some(funding.outpoint), ..package(&state(2)) });
+            new.rig.arm(Arming {
+                funding: (!is_unnamed).then_some(funding.outpoint),
+                ..package(&state(2))
+            });
             is_disarmed.then(|| new.rig.change(WatchChange::disarm_channel(funding.outpoint)));
             let (mut node, other) = if is_nodes { (old, new) } else { (new, old) };
             assert!(node.merge(&other.backup()).disputes.contains(&contested(&state(1))), "{case}");
@@ -275,6 +278,23 @@ fn a_justice_keeps_the_fee_parent_that_either_store_had_pooled() {
             assert!(node.rig.relay(&[&cheat()]));
             node.rig.finish();
             assert_eq!(node.rig.state(&justice), Some(Pooled));
+        }
+    }
+}
+
+#[test]
+fn two_justices_for_one_cheat_stay_free() {
+    for is_late in [false, true] {
+        for [mut node, mut other] in pairs() {
+            let [cheap, dear] = [2_000, 9_000].map(|it| justice(it).lock_time(1).build());
+            [&mut node, &mut other].into_iter().for_each(|it| it.rig.mine(&[]));
+            node.rig.arm(unnamed(&dear));
+            assert!(!is_late || other.rig.relay(&[&cheat()]));
+            other.rig.arm(unnamed(&cheap));
+            assert_eq!(node.merge(&other.backup()).disputes, BTreeSet::new());
+            node.rig.relay(&[&cheat()]);
+            node.rig.finish();
+            assert_eq!((node.rig.state(&dear), node.held_count()), (Some(Pooled), 0));
         }
     }
 }
