@@ -8,13 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-864 of 964 are fixed, and 10 are physical limits.
+875 of 964 are fixed, and 10 are physical limits.
 
 ## Open
 
-- A merge leaves a close free although the other store has disarmed its channel, if the node was not told its `funding`. Name `funding` in every arming. ([Details](merge-frees-a-close-of-a-disarmed-channel.md))
-- A merge does not hold a disputed close that was armed before its funding existed, with neither a slot nor `funding`. Arm every close in a slot. ([Details](merge-takes-an-early-close-for-a-justice.md))
-- If a justice is armed again at a new node while its fee coin's parent is evicted, it never fires after the merge, and is not in `listatrisk`. Submit an unconfirmed fee coin's transaction to the same node. ([Details](repeat-before-a-merge-loses-a-fee-coins-parent.md))
 - A relay that needs over a second to catch up after a pause can raise a ladder for nothing: against a rival that a missed block has ended, or after its goal has confirmed. It pays no more than the top rung. ([Details](woken-relay-raises-a-ladder-for-nothing.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
@@ -22,7 +19,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A builder can have an honest relay shut out by its peers for ten minutes, with one invalid block. A peer that has the relay in `peers.addnode` takes it back. ([Details](oversized-transaction-shuts-out-a-relay.md))
 - A builder that signs many rival blocks with huge outlines can take 66 MB of a node's memory for each link that shows one. ([Details](rival-outlines-exhaust-memory.md))
 - A cheap justice that fired beside a well-paying cheat is missing from `listatrisk` at a full relay. ([Details](cheap-justice-is-not-at-risk.md))
-- An account's confirmed records are charged for up to 32 KiB of confirmed ancestors each, which it never sent, so its rescues can be refused for 144 blocks with nothing open. Abandoning confirmed records makes room. ([Details](confirmed-ancestors-shut-out-an-accounts-rescues.md))
 - The dashboard shows a parent's own feerate, although a later child pays for it. ([Details](dashboard-calls-a-bumped-payment-cheap.md))
 - The dashboard's search denies armed records, and newer packages once you have paged back. ([Details](dashboard-denies-a-saved-package.md))
 - The dashboard overstates what a group with `copies = 3`, or with every member down, can still do. ([Details](dashboard-overstates-a-group.md))
@@ -39,15 +35,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - If a package is bumped without its parent between a loss and the restore, that parent can stay saved although the backup has ended it. Abandon it by its own txid. ([Details](restore-leaves-a-carried-parent.md))
 - Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
 - `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
-- While a store is incomplete, a timed record that was superseded still refuses another timed spend of its coin, and cannot be abandoned. Call `markcomplete`. ([Details](superseded-row-refuses-an-arming-while-incomplete.md))
 - After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
-- Among very many records, a slot can refuse its next state for an unrelated payment. ([Details](unrelated-record-freezes-a-slot.md))
 - A relay that needs over a second to catch up after a pause can refuse a rescue for its fee, against a rival that a missed block has ended. Submit it again once the relay answers reads. ([Details](woken-relay-refuses-for-a-dead-rival.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
 - An armed record that could not pay today's price gets no `at-risk` event. Poll `listatrisk`. ([Details](armed-record-gets-no-at-risk-event.md))
-- An armed record that spends coins of a saved payment and of that payment's unsaved child does not fire once both are evicted. Submit the child to the same node. ([Details](borrowed-child-of-a-saved-parent-is-missing.md))
 - Stopping Core Lightning can leave its last penalties unarmed. ([Details](clean-stop-leaves-a-penalty-unarmed.md))
 - A relay that starts with its upstream can lack much of the builders' pool for minutes. ([Details](fed-relay-misses-what-its-upstream-syncs.md))
 - What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
@@ -58,7 +51,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - For 4 s after it has lost its group, a member shows a ladder's top rung up to 0.5 s after the block that calls for it. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - If a builder's line begins to lose packets at random while traffic is light, the builder can get only about 400 payments a second for as long as the losses last. ([Details](lossy-line-starves-a-builder-when-traffic-rises.md))
-- A merge can reopen a payment that both stores have bumped, if the backup's store got the bump twice. It is sent if the bump is abandoned, so abandon both. ([Details](merge-revives-a-payment-that-both-stores-bumped.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
@@ -69,7 +61,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
 - At a full relay that has restarted, one stranger's burst of large doomed broadcasts can keep another's waiting claim from a builder that has lost it. Give your own Lightning nodes a wallet's password, or the Electrum server's private listener. ([Details](unanswered-pins-take-a-strangers-claim-from-the-builders.md))
 - Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
-- Among tens of thousands of parked calls, a few are never adopted. Repeat each call that got -20. ([Details](unrelated-record-voids-a-parked-close.md))
 - One flipped bit in a bump leaves neither it nor its predecessor offered. The node is then `incomplete`, so send it again. ([Details](lost-bump-leaves-nothing-offered.md))
 - One account's missed deadline fails `ferro status`, and the operator's `abandonpackage` succeeds without ending it. ([Details](account-keeps-the-operators-status-failing.md))
 - If a server's file has two authorities of one name, and the one that has not signed lasts longer, the server says that clients refuse its certificate. Append only the signer. ([Details](authority-of-the-same-name-fails-a-sound-node.md))
@@ -82,7 +73,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - After very many bumps, `--merge` of an old backup can revive a package that they had replaced. Merge only recent backups. ([Details](forgotten-package-comes-back.md))
 - A gateway's `--check` passes an account's password, which it cannot use. ([Details](gateways-check-passes-an-accounts-password.md))
 - While any open record has missed its deadline, `FerroAtRisk` cannot fire. ([Details](missed-deadline-silences-the-alert-for-risks.md))
-- An account that has ever used one slot for each 64 bytes of its `armed_quota_bytes` can arm nothing new, not even a justice, and no call makes room. Raise that quota. ([Details](old-slots-shut-out-an-accounts-armings.md))
 - Broadcasting a fired justice fixes its deadline, although its parent is still unconfirmed. ([Details](rebroadcast-freezes-a-fired-packages-deadline.md))
 - The guide's rolling restart waits for ever in the upgrade from f7429a71. Go by the restarted member's status. ([Details](guides-restart-never-ends-in-this-upgrade.md))
 - Core Lightning can fail to start just after it has stopped. Start it again. ([Details](quick-restart-finds-the-plugins-file-locked.md))
@@ -99,7 +89,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - The plugin can send a child before its parent, so that it is refused. ([Details](plugin-reorders-broadcasts.md))
 - Gossip can split a package whose child outbids its conflicts only with a relative's fee, and builders then refuse that child. Let each child pay for its own conflicts. ([Details](relays-split-a-package.md))
 - A kill between a climb and its write brings back the lower rung, until the ladder meets its rival again. ([Details](rung-is-lost-on-a-sound-disk.md))
-- Thousands of payments during a splice make the plugin's penalties and closes seconds late. ([Details](splice-makes-arming-quadratic.md))
 - If a server cannot read its renewed key, `sudo ferro status` says only that the certificate is not the one that the settings name. The log has the reason. ([Details](status-hides-why-a-renewal-is-refused.md))
 - A node that has heard no builder since its start cannot be backed up. ([Details](waiting-node-cannot-be-backed-up.md))
 
@@ -373,15 +362,15 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [lone-parent-makes-ladders-fight](lone-parent-makes-ladders-fight.md) | 1 | broken promise | fixed |
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
-| [merge-frees-a-close-of-a-disarmed-channel](merge-frees-a-close-of-a-disarmed-channel.md) | 1 | broken promise | **open** |
-| [merge-takes-an-early-close-for-a-justice](merge-takes-an-early-close-for-a-justice.md) | 1 | broken promise | **open** |
+| [merge-frees-a-close-of-a-disarmed-channel](merge-frees-a-close-of-a-disarmed-channel.md) | 1 | broken promise | fixed |
+| [merge-takes-an-early-close-for-a-justice](merge-takes-an-early-close-for-a-justice.md) | 1 | broken promise | fixed |
 | [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | fixed |
 | [old-disk-fires-a-close-without-a-slot](old-disk-fires-a-close-without-a-slot.md) | 1 | broken promise | fixed |
 | [old-member-pays-a-ladder-that-was-bumped](old-member-pays-a-ladder-that-was-bumped.md) | 1 | broken promise | fixed |
 | [payment-is-watched-once](payment-is-watched-once.md) | 1 | broken promise | fixed |
 | [random-ladders-pay-a-rung-too-many](random-ladders-pay-a-rung-too-many.md) | 1 | broken promise | fixed |
 | [rebuilt-chain-sends-armed-ladders-to-the-top](rebuilt-chain-sends-armed-ladders-to-the-top.md) | 1 | broken promise | fixed |
-| [repeat-before-a-merge-loses-a-fee-coins-parent](repeat-before-a-merge-loses-a-fee-coins-parent.md) | 1 | broken promise | **open** |
+| [repeat-before-a-merge-loses-a-fee-coins-parent](repeat-before-a-merge-loses-a-fee-coins-parent.md) | 1 | broken promise | fixed |
 | [resent-ladder-keeps-a-beaten-side-member](resent-ladder-keeps-a-beaten-side-member.md) | 1 | broken promise | fixed |
 | [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | fixed |
 | [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | fixed |
@@ -461,7 +450,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [child-of-a-just-evicted-parent-is-refused](child-of-a-just-evicted-parent-is-refused.md) | 2 | wrong answer | fixed |
 | [child-overtakes-its-parent-in-a-batch](child-overtakes-its-parent-in-a-batch.md) | 2 | wrong answer | fixed |
 | [child-saved-again-keeps-its-parent-beaten](child-saved-again-keeps-its-parent-beaten.md) | 2 | wrong answer, broken promise | fixed |
-| [confirmed-ancestors-shut-out-an-accounts-rescues](confirmed-ancestors-shut-out-an-accounts-rescues.md) | 2 | wrong answer | **open** |
+| [confirmed-ancestors-shut-out-an-accounts-rescues](confirmed-ancestors-shut-out-an-accounts-rescues.md) | 2 | wrong answer | fixed |
 | [confirmed-event-names-the-wrong-rung](confirmed-event-names-the-wrong-rung.md) | 2 | wrong answer | fixed |
 | [confirmed-ladder-cannot-be-armed-again](confirmed-ladder-cannot-be-armed-again.md) | 2 | wrong answer | fixed |
 | [confirmed-ladder-is-called-invalid](confirmed-ladder-is-called-invalid.md) | 2 | wrong answer | fixed |
@@ -590,14 +579,14 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [status-misses-a-newer-armed-record](status-misses-a-newer-armed-record.md) | 2 | wrong answer | fixed |
 | [stranded-relay-answers-from-the-undone-branch](stranded-relay-answers-from-the-undone-branch.md) | 2 | wrong answer | fixed |
 | [superseded-armed-record-comes-back](superseded-armed-record-comes-back.md) | 2 | broken promise, wrong answer | fixed |
-| [superseded-row-refuses-an-arming-while-incomplete](superseded-row-refuses-an-arming-while-incomplete.md) | 2 | wrong answer | **open** |
+| [superseded-row-refuses-an-arming-while-incomplete](superseded-row-refuses-an-arming-while-incomplete.md) | 2 | wrong answer | fixed |
 | [suspended-builder-counts-as-swamped](suspended-builder-counts-as-swamped.md) | 2 | wrong answer | **open** |
 | [top-rung-lists-a-stale-deadline](top-rung-lists-a-stale-deadline.md) | 2 | wrong answer | fixed |
 | [tower-model-fails-a-seed](tower-model-fails-a-seed.md) | 2 | wrong answer | fixed |
 | [trailing-builder-is-healthy](trailing-builder-is-healthy.md) | 2 | wrong answer | fixed |
 | [twins-differ-on-a-beaten-ancestor](twins-differ-on-a-beaten-ancestor.md) | 2 | wrong answer | fixed |
 | [unanswered-withdrawal-leaves-a-pin-standing](unanswered-withdrawal-leaves-a-pin-standing.md) | 2 | wrong answer | fixed |
-| [unrelated-record-freezes-a-slot](unrelated-record-freezes-a-slot.md) | 2 | wrong answer | **open** |
+| [unrelated-record-freezes-a-slot](unrelated-record-freezes-a-slot.md) | 2 | wrong answer | fixed |
 | [unseen-package-stays-open](unseen-package-stays-open.md) | 2 | wrong answer | fixed |
 | [unused-quota-of-zero-fails-health](unused-quota-of-zero-fails-health.md) | 2 | wrong answer | fixed |
 | [waiting-child-misses-its-ancestors-bump](waiting-child-misses-its-ancestors-bump.md) | 2 | wrong answer | fixed |
@@ -647,7 +636,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [backup-fails-beside-a-removal](backup-fails-beside-a-removal.md) | 2 | broken promise | fixed |
 | [batchs-earlier-ladder-outbids-its-bump](batchs-earlier-ladder-outbids-its-bump.md) | 2 | broken promise | fixed |
 | [block-readers-stop-the-electrum-index](block-readers-stop-the-electrum-index.md) | 2 | broken promise | fixed |
-| [borrowed-child-of-a-saved-parent-is-missing](borrowed-child-of-a-saved-parent-is-missing.md) | 2 | broken promise | **open** |
+| [borrowed-child-of-a-saved-parent-is-missing](borrowed-child-of-a-saved-parent-is-missing.md) | 2 | broken promise | fixed |
 | [broken-renewal-is-taken](broken-renewal-is-taken.md) | 2 | broken promise | fixed |
 | [builder-refuses-itself](builder-refuses-itself.md) | 2 | broken promise | fixed |
 | [builder-that-was-away-gives-no-quote](builder-that-was-away-gives-no-quote.md) | 2 | broken promise | fixed |
@@ -717,7 +706,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [merge-forgets-a-records-funding](merge-forgets-a-records-funding.md) | 2 | broken promise | fixed |
-| [merge-revives-a-payment-that-both-stores-bumped](merge-revives-a-payment-that-both-stores-bumped.md) | 2 | broken promise | **open** |
+| [merge-revives-a-payment-that-both-stores-bumped](merge-revives-a-payment-that-both-stores-bumped.md) | 2 | broken promise | fixed |
 | [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
@@ -779,7 +768,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [undone-chains-hold-up-other-records](undone-chains-hold-up-other-records.md) | 2 | broken promise | fixed |
 | [undone-conflict-leaves-a-beaten-remainder](undone-conflict-leaves-a-beaten-remainder.md) | 2 | broken promise | fixed |
 | [unread-runs-make-a-restore-revive](unread-runs-make-a-restore-revive.md) | 2 | broken promise | fixed |
-| [unrelated-record-voids-a-parked-close](unrelated-record-voids-a-parked-close.md) | 2 | broken promise | **open** |
+| [unrelated-record-voids-a-parked-close](unrelated-record-voids-a-parked-close.md) | 2 | broken promise | fixed |
 | [wallet-examples-give-up](wallet-examples-give-up.md) | 2 | broken promise | fixed |
 | [wide-pin-takes-a-ladder-to-the-top](wide-pin-takes-a-ladder-to-the-top.md) | 2 | broken promise | fixed |
 | [young-undone-chain-waits](young-undone-chain-waits.md) | 2 | broken promise | fixed |
@@ -866,7 +855,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [no-receipt-from-two-builders-away](no-receipt-from-two-builders-away.md) | 3 | wrong answer | fixed |
 | [old-disk-and-fast-clock-hide-a-spend](old-disk-and-fast-clock-hide-a-spend.md) | 3 | wrong answer | fixed |
 | [old-reason-stays-under-the-floor](old-reason-stays-under-the-floor.md) | 3 | wrong answer | fixed |
-| [old-slots-shut-out-an-accounts-armings](old-slots-shut-out-an-accounts-armings.md) | 3 | wrong answer | **open** |
+| [old-slots-shut-out-an-accounts-armings](old-slots-shut-out-an-accounts-armings.md) | 3 | wrong answer | fixed |
 | [part-of-a-waiting-record-is-quoted-too-low](part-of-a-waiting-record-is-quoted-too-low.md) | 3 | wrong answer | fixed |
 | [pool-is-read-from-restarted-nodes](pool-is-read-from-restarted-nodes.md) | 3 | wrong answer | fixed |
 | [pruned-node-says-it-is-whole](pruned-node-says-it-is-whole.md) | 3 | wrong answer | fixed |
@@ -1053,7 +1042,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [slow-neighbour-is-taken-for-a-fork](slow-neighbour-is-taken-for-a-fork.md) | 3 | broken promise | fixed |
 | [slower-link-never-ends-the-pushes](slower-link-never-ends-the-pushes.md) | 3 | broken promise | fixed |
 | [small-number-child-stops-its-parents-gossip](small-number-child-stops-its-parents-gossip.md) | 3 | broken promise | fixed |
-| [splice-makes-arming-quadratic](splice-makes-arming-quadratic.md) | 3 | broken promise | **open** |
+| [splice-makes-arming-quadratic](splice-makes-arming-quadratic.md) | 3 | broken promise | fixed |
 | [stalls-put-off-a-survivors-deadline](stalls-put-off-a-survivors-deadline.md) | 3 | broken promise | fixed |
 | [start-after-salvage-takes-minutes](start-after-salvage-takes-minutes.md) | 3 | broken promise | fixed |
 | [start-offers-a-rival-branch-nothing](start-offers-a-rival-branch-nothing.md) | 3 | broken promise | fixed |

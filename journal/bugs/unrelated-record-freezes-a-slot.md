@@ -1,15 +1,11 @@
 # unrelated-record-freezes-a-slot
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of d8508d99, on records at the limits
 - **Cases:** `a_channels_next_state_is_armed_beside_unrelated_payments`
-- **Tests:** none
-
-## Known issue
-
-Among very many records, a slot can refuse its next state for an unrelated payment.
+- **Tests:** `a_slot_takes_its_next_state_beside_records_that_only_seem_to_have_the_last`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A wallet keeps 20,000 channels' timed closes armed in slots, at a node that has 
 
 ## Cause
 
-By reading, and it fits the rate. `is_offered` in saved/src/watch/claims.rs believes `catalog.find(Subject::Tx(..))`. That compares 32-bit tags, and gives "now and then another" record (saved/src/index.rs, saved/src/catalog/mod.rs). Any wanted record of the account will do, a confirmed one too. Use `records.named`, which reads the record. f7429a71 has no slots.
+`is_offered` in `watch/claims.rs` believed the index, which compares 32-bit tags and so now and then gives another record. Any wanted record of the account would do.
 
-## Left to try
+## Fix
 
-No cure has been built. The idea under Cause is untried.
+[The slot's mark](../slots.md) replaced that function. What still asks for a state among the records, `has_saved` in `watch/shown.rs`, reads each candidate. The case passed in one run of an optimized build, and the test plays it with tags of four bits.
+
+## Cost
+
+A read for each false match.

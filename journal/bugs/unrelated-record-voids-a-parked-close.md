@@ -1,15 +1,11 @@
 # unrelated-record-voids-a-parked-close
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of d8508d99, on records at the limits
 - **Cases:** `every_parked_close_is_adopted_when_the_majority_is_back`
-- **Tests:** none
-
-## Known issue
-
-Among tens of thousands of parked calls, a few are never adopted. Repeat each call that got -20.
+- **Tests:** `a_parked_call_is_adopted_beside_later_records_that_only_seem_to_share_its_coin`
 
 ## How it showed
 
@@ -17,8 +13,12 @@ A group's leader has no majority for a while, and parks 60,000 closes (-20). No 
 
 ## Cause
 
-By reading, and it fits the rate. In saved/src/calls/survey.rs, `note_contested` takes whatever `double_spenders` (saved/src/catalog/mod.rs) gives for a rival, though that compares 32-bit tags. So saved/src/calls/horizon.rs says `WouldEndLater`, and saved/src/calls/member/parking.rs ends the call as superseded. Each member seeds its index differently. When only the leader has the false match, it drops the call in silence, and the member asks for ever: parking.rs assumes that all rule alike. Read each rival in `note_contested`, and check that it shares a coin. f7429a71 does it too (11 lost, 3 of them parked).
+`note_contested` in `calls/survey.rs` took whatever the index gave for a rival, though that compares 32-bit tags. The call then ended as superseded. Each member seeds its index differently, so when only the leader had the false match, the member asked for ever. f7429a71 does it too.
 
-## Left to try
+## Fix
 
-[The cure is built](../hints.md): a rival is read before it voids a call, and a unit test with tags of four bits shows that. The case has yet to confirm it. With the debug build on four cores it parked under 2,000 of its 60,000 closes in time, and so proved nothing. Play it with a release build.
+[A rival is read](../hints.md) before it voids a call. The case passed in one run of an optimized build on two cores. With the debug build it had parked too few closes to prove anything.
+
+## Cost
+
+A read for each candidate.
