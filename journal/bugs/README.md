@@ -8,11 +8,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-875 of 964 are fixed, and 10 are physical limits.
+878 of 964 are fixed, and 10 are physical limits.
 
 ## Open
 
-- A relay that needs over a second to catch up after a pause can raise a ladder for nothing: against a rival that a missed block has ended, or after its goal has confirmed. It pays no more than the top rung. ([Details](woken-relay-raises-a-ladder-for-nothing.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -36,7 +35,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - Of two builders, one that has just started can estimate 1 sat/vB for a moment. ([Details](second-builder-prices-its-empty-pool.md))
 - `ferro status` is `ok` although clients refuse a certificate that has no `subjectAltName`, or whose authority has expired. Probe the port with a real client, and watch the authority's date yourself. ([Details](status-is-ok-with-a-nameless-or-lapsed-chain.md))
 - After a builder's machine was suspended, statuses can leave it out for hours. Restart that builder. ([Details](suspended-builder-counts-as-swamped.md))
-- A relay that needs over a second to catch up after a pause can refuse a rescue for its fee, against a rival that a missed block has ended. Submit it again once the relay answers reads. ([Details](woken-relay-refuses-for-a-dead-rival.md))
 - A node whose accounts' file has become faulty exits at its next restart, even one of its own. Mend the file at once. ([Details](faulty-accounts-end-a-node-at-its-own-restart.md))
 - Under QEMU's emulation of a single program, a node aborts at its first link. ([Details](short-tcp-info-aborts-the-node.md))
 - A pruning relay that must undo a pruned block stays on the old branch if no builder and no pruning node is among its links. It answers -28, so give it such a peer, or empty its `chain/`. ([Details](stranded-relay-ignores-a-peer-with-every-block.md))
@@ -57,7 +55,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - With `deploy/haproxy.cfg`, wallets that connected before a reload of HAProxy are no longer cut off from a server that fails. Restart HAProxy in place of a reload. ([Details](reloaded-balancer-keeps-wallets-on-a-failed-server.md))
 - A renewal that has `DNS:ADDRESS` where the old certificate had `IP:ADDRESS` is taken, and shuts out every client while `ferro status` is `ok`. After a renewal, make a call with `--url` and `--ca`. ([Details](renewal-with-an-address-as-a-name-is-taken.md))
 - After a partition of a minute at peak traffic, or several faults in a row, a package can take 13 to 26 s to reach the other side's builders. Leave a margin before a deadline. ([Details](slow-disk-or-stacked-faults-are-late.md))
-- At a relay that has just been cut off from more than eight builders, each payment's first status takes 1.5 s, so a batch of them holds up a rescue behind it. Send rescues in requests of their own. ([Details](statuses-wait-in-turn-for-silent-builders.md))
 - Strangers who fill the Electrum server's public port can keep wallets out of its private TLS port. ([Details](strangers-close-a-private-handshake.md))
 - At a full relay that has restarted, one stranger's burst of large doomed broadcasts can keep another's waiting claim from a builder that has lost it. Give your own Lightning nodes a wallet's password, or the Electrum server's private listener. ([Details](unanswered-pins-take-a-strangers-claim-from-the-builders.md))
 - Among tens of thousands of pooled anchors, the Electrum server disconnects a wallet that follows an anchor which does not exist yet. ([Details](unborn-anchor-cuts-off-its-wallet.md))
@@ -392,7 +389,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [unrelated-damage-stops-intact-ladders-and-closes](unrelated-damage-stops-intact-ladders-and-closes.md) | 1 | broken promise | fixed |
 | [upgraded-followers-join-an-old-leaders-records](upgraded-followers-join-an-old-leaders-records.md) | 1 | broken promise | fixed |
 | [waiting-records-are-not-sent-again](waiting-records-are-not-sent-again.md) | 1 | broken promise | fixed |
-| [woken-relay-raises-a-ladder-for-nothing](woken-relay-raises-a-ladder-for-nothing.md) | 1 | broken promise | **open** |
+| [woken-relay-raises-a-ladder-for-nothing](woken-relay-raises-a-ladder-for-nothing.md) | 1 | broken promise | fixed |
 | [abandoned-ladder-ends-another-fired-record](abandoned-ladder-ends-another-fired-record.md) | 2 | lost data, wrong answer | fixed |
 | [arming-a-saved-package-ends-a-later-ladder](arming-a-saved-package-ends-a-later-ladder.md) | 2 | lost data | fixed |
 | [arming-again-overwrites-the-lighter-witness](arming-again-overwrites-the-lighter-witness.md) | 2 | lost data | fixed |
@@ -594,7 +591,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [waiting-stays-the-last-word](waiting-stays-the-last-word.md) | 2 | wrong answer | fixed |
 | [wiped-node-answers-an-old-cursor](wiped-node-answers-an-old-cursor.md) | 2 | wrong answer | fixed |
 | [woken-relay-reads-after-two-seconds](woken-relay-reads-after-two-seconds.md) | 2 | wrong answer | fixed |
-| [woken-relay-refuses-for-a-dead-rival](woken-relay-refuses-for-a-dead-rival.md) | 2 | wrong answer | **open** |
+| [woken-relay-refuses-for-a-dead-rival](woken-relay-refuses-for-a-dead-rival.md) | 2 | wrong answer | fixed |
 | [bad-sector-in-the-group-log-stops-a-member](bad-sector-in-the-group-log-stops-a-member.md) | 2 | crash or hang | fixed |
 | [bad-sector-stalls-the-main-loop](bad-sector-stalls-the-main-loop.md) | 2 | crash or hang, broken promise | fixed |
 | [blocked-log-hangs-the-node](blocked-log-hangs-the-node.md) | 2 | crash or hang | fixed |
@@ -759,7 +756,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [starved-relay-drops-an-unread-peer](starved-relay-drops-an-unread-peer.md) | 2 | broken promise | fixed |
 | [starved-relay-makes-payments-late](starved-relay-makes-payments-late.md) | 2 | broken promise | fixed |
 | [starved-relay-stays-on-one-block](starved-relay-stays-on-one-block.md) | 2 | broken promise | fixed |
-| [statuses-wait-in-turn-for-silent-builders](statuses-wait-in-turn-for-silent-builders.md) | 2 | broken promise | **open** |
+| [statuses-wait-in-turn-for-silent-builders](statuses-wait-in-turn-for-silent-builders.md) | 2 | broken promise | fixed |
 | [strangers-close-a-private-handshake](strangers-close-a-private-handshake.md) | 2 | broken promise | **open** |
 | [timed-close-waits-for-a-walk-over-all-channels](timed-close-waits-for-a-walk-over-all-channels.md) | 2 | broken promise | fixed |
 | [tombstones-use-up-the-reserve](tombstones-use-up-the-reserve.md) | 2 | broken promise | fixed |

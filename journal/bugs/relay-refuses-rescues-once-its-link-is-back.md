@@ -26,6 +26,6 @@ A builder still refuses, and so does a relay in its start or between the tips of
 
 ## Cost
 
-A relay that is catching up may acknowledge a package whose coin a missing block has spent. The record is then conflicted. It also offers records that have confirmed in those blocks, and may climb for them, which costs no fee.
+A relay that is catching up may acknowledge a package whose coin a missing block has spent. The record is then conflicted. It also offers records that have confirmed in those blocks. That climbing for them would cost no fee was [a wrong guess](woken-relay-raises-a-ladder-for-nothing.md).
 
 Its case passed in one run with an optimized build.

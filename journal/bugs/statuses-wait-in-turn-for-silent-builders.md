@@ -1,15 +1,11 @@
 # statuses-wait-in-turn-for-silent-builders
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of [summaries](../summaries.md)
 - **Cases:** `statuses_of_a_batch_share_their_wait_while_builders_are_silent`
-- **Tests:** none
-
-## Known issue
-
-At a relay that has just been cut off from more than eight builders, each payment's first status takes 1.5 s, so a batch of them holds up a rescue behind it. Send rescues in requests of their own.
+- **Tests:** `statuses_share_one_wait_while_the_builders_are_silent`
 
 ## How it showed
 
@@ -19,8 +15,14 @@ With three builders of twelve running, twenty statuses took 1.5 s in all. Calls 
 
 ## Cause
 
-By reading, `Sender::want_receipts` shares the wait from `watched_since` only once a round has brought most of a payment's answers. When nobody answers, `is_new` stays true for every payment, and each call begins a wait of its own.
+`Sender::want_receipts` shared a wait only once a round had brought most of a payment's answers. When nobody answered, each call began a wait of its own.
 
-## Left to try
+## Fix
 
-Count every wait from `watched_since`, since the round that begins then asks about all open payments. Or wait no more once a wait has passed with no answer from any builder.
+Statuses share one wait, and a new one begins only after all the answers about some payment have come.
+
+Counting every wait from the first status would be simpler. But a round over many payments can take longer than 1.5 s, and healthy builders' receipts would then be missing from a status.
+
+## Cost
+
+After a wait has passed in vain, a status shows at once the receipts that there are. A rescue behind statuses in one batch still waits for that one wait.

@@ -1,15 +1,11 @@
 # woken-relay-refuses-for-a-dead-rival
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** wrong answer
 - **Found by:** a model's test of rescues on an old tip
 - **Cases:** `woken_relay_refuses_no_rescue_for_a_dead_rival`
-- **Tests:** none
-
-## Known issue
-
-A relay that needs over a second to catch up after a pause can refuse a rescue for its fee, against a rival that a missed block has ended. Submit it again once the relay answers reads.
+- **Tests:** `a_relay_that_catches_up_quotes_no_price_for_a_rival`
 
 ## How it showed
 
@@ -19,8 +15,14 @@ A refusal that a newer block could lift should be -28. That is what a missing in
 
 ## Cause
 
-By reading, since dd99d69d `release_held` lets a submission go one second after a pause. `Node::unless_stale` turns its refusal into -28 only if `depends_on_tip`, which exempts every refusal that has a quote.
+Since dd99d69d a relay judges a submission one second after a pause, and while it is behind. `depends_on_tip` exempted every refusal that has a quote, which was meant for a node that is cut off.
 
-## Left to try
+## Fix
 
-While the node is not ready, put a refused call back among the held ones for the rest of its 3 s, and then answer -28, quote or not.
+While a relay [expects a better tip](woken-relay-raises-a-ladder-for-nothing.md), every refusal that a block could lift is -28, quote or not.
+
+A node that is cut off still passes a quote on, as d8508d99 does. It has no tip to wait for, so -28 would leave its wallet no way to learn what would be saved.
+
+## Cost
+
+Such a relay gives no quotes until it has the tip. The wallet must call again, where d8508d99 held the call for up to 3 s.

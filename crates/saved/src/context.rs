@@ -29,6 +29,8 @@ pub struct Context<'a> {
     pub heights: &'a dyn Heights,
     /// Whether the node has caught up with the chain, or as far as its disk lets it.
     pub is_ready: bool,
+    /// Whether it acts on an old tip while it waits for a better one, which may have ended any goal or rival.
+    pub expects_better_tip: bool,
     /// The height of the best header, while the disk keeps the tip from it.
     pub held_back_from: Option<u32>,
     /// The tip's moves that are on their way to the disk.

@@ -33,9 +33,10 @@ const WATCHED_FOR: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs
 pub(crate) struct Summaries {
     /// The payments whose witnesses are yet to be drawn.
     unchecked: Vec<ParcelId>,
-    /// Since when and until when every payment gets all its receipts.
-    watched_since: Moment,
+    /// Until when every payment gets all its receipts.
     watched_until: Moment,
+    /// When a status began to wait, unless some payment's answers have all come since. Later ones share that wait.
+    unanswered_since: Option<Moment>,
     /// The payments whose answers have all been gathered, until the node takes them.
     pub gathered: Vec<ParcelId>,
 }
@@ -51,7 +52,7 @@ impl Sender {
     pub fn watch(&mut self, is_listener: bool, now: Moment) {
         let until = self.summaries.watched_until.max(now + WATCHED_FOR[usize::from(is_listener)]);
         if std::mem::replace(&mut self.summaries.watched_until, until) <= now {
-            (self.summaries.watched_since, self.timers.whole_round_at) = (now, now);
+            (self.summaries.unanswered_since, self.timers.whole_round_at) = (None, now);
             self.hurry_round();
         }
     }
@@ -61,10 +62,8 @@ impl Sender {
         let summed_up = self.parcels.get(&id).filter(|parcel| !parcel.is_urgent)?.summed_up();
         self.watch(false, now);
         if summed_up != 0 {
-            // If a round has brought most answers, the rest must not cost each of many calls a wait of its own.
-            let is_new = is_most(summed_up, self.builders.others);
-            let builders =
-                self.end_summary(id, if is_new { now } else { self.summaries.watched_since });
+            let since = *self.summaries.unanswered_since.get_or_insert(now);
+            let builders = self.end_summary(id, since);
             add(&mut self.asking, (Doubt::Grave, id), builders);
         }
         Some(self.parcels[&id].gathering_until).filter(|until| now < *until)
@@ -145,6 +144,7 @@ impl Sender {
         {
             parcel.gathering_until = now;
             self.summaries.gathered.push(id);
+            self.summaries.unanswered_since = None;
         }
         let (holding, Some(summary)) = (parcel.answers.holding, &mut parcel.summary) else {
             return;

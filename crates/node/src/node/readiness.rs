@@ -104,8 +104,11 @@ impl Node {
     pub(super) fn unless_stale(&self, reply: Reply) -> Reply {
         let Reply::Saved(saved) = &reply else { return reply };
         let Some(refusal) = saved.refusal() else { return reply };
-        let is_in_doubt =
-            depends_on_tip(refusal) && self.readiness.doubts_refusals(&self.situation());
+        let cx = self.situation();
+        // With no better tip to wait for, a quote is the best answer that a wallet can get.
+        let is_in_doubt = depends_on_tip(refusal)
+            && (self.readiness.expects_better_tip(&cx)
+                || refusal.shortfall_sat.is_none() && self.readiness.doubts_refusals(&cx));
         if is_in_doubt { Reply::NotReady(Unready::Stale) } else { reply }
     }
 
@@ -152,7 +155,7 @@ impl Node {
 }
 
 /// Whether a block could lift the refusal by itself. That is any which another honest node might not give, unless it
-/// lies in the call or in this node. A quote is passed on all the same, since a wallet can still use it.
+/// lies in the call or in this node.
 fn depends_on_tip(refusal: &Refusal) -> bool {
     let is_lasting = matches!(
         refusal.reason,
@@ -161,5 +164,5 @@ fn depends_on_tip(refusal: &Refusal) -> bool {
             | Reason::MaxFeeExceeded
             | Reason::StorageFailed
     );
-    !is_lasting && !refusal.reason.sender_is_to_blame() && refusal.shortfall_sat.is_none()
+    !is_lasting && !refusal.reason.sender_is_to_blame()
 }

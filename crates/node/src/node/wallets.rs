@@ -103,6 +103,7 @@ impl Node {
     ) -> T {
         let mut cx = Context {
             is_ready: self.tends_records(),
+            expects_better_tip: self.readiness.expects_better_tip(&self.situation()),
             held_back_from: self.chain.held_back_from(),
             steps_being_saved: self.chain.steps_being_saved(),
             agreed_height: self.agreed_height,

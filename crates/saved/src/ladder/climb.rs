@@ -349,10 +349,13 @@ impl Climb {
             None => (tip_height, (Base::new(cx.heights), None)),
         };
         let mut reached = *self.earned.get_or_insert(self.progress.least);
-        for height in counted..=counted.max(tip_height) {
+        // The blocks that are still to come may have its goal, so those before them wait.
+        let last = if cx.expects_better_tip { counted } else { counted.max(tip_height) };
+        for height in counted..=last {
             base.hear(height, cx.heights);
             left.iter_mut().for_each(|(_, base)| base.hear(height, cx.heights));
-            let Some(builder) = cx.chain.builder_at(height + 1) else { break };
+            let next = cx.chain.builder_at(height + 1).filter(|_| height < last);
+            let Some(builder) = next else { break };
             match &mut left {
                 _ if base.is_before_block_of(builder) => reached = self.top.min(reached + 1),
                 Some((rung, base)) if base.is_before_block_of(builder) => {
@@ -363,9 +366,9 @@ impl Climb {
             }
             self.progress.lone_reach = None;
         }
-        self.progress.counted_height = Some(counted.max(tip_height));
+        self.progress.counted_height = Some(last);
         self.set_bases(base, left.filter(|_| base.builders != cx.heights.all()));
-        if counted < tip_height {
+        if counted < last {
             self.earned = Some(reached);
             self.raise(reached);
         }

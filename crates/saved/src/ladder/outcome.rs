@@ -13,6 +13,8 @@ pub(crate) struct Choice {
     pub is_acceptable: bool,
     /// Whether no rung is acceptable, and another ladder is paying for a rival.
     pub awaits_payment: bool,
+    /// Whether only an old tip and its pool call for a higher rung. That pool may refuse this one.
+    pub awaits_tip: bool,
     pub(super) reason: Reason,
     /// The move of the market that could change the choice.
     pub alarm: Option<Alarm>,

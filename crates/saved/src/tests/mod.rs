@@ -163,6 +163,7 @@ impl Rig {
             log: self.log.as_mut().map(|log| log as _),
             clock,
             is_ready: true,
+            expects_better_tip: false,
             agreed_height: self.chain.tip().height,
             coming: self.coming,
             held_back_from: None,

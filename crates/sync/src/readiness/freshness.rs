@@ -29,7 +29,7 @@ pub(super) struct Hearing {
     level_at: Option<Moment>,
     height: u32,
     /// While they are several blocks ahead: when the time for catching up ends.
-    outrun_at: Option<Moment>,
+    pub(super) outrun_at: Option<Moment>,
     /// Whether the builders have been silent, and have not borne out the tip since.
     has_lapsed: bool,
     /// Whether they have ever borne it out, or the operator has.

@@ -132,6 +132,8 @@ pub struct Readiness {
     trails_since: Moment,
     /// The tip's height when the node was found to lack several blocks that were no news.
     fell_behind_at: Option<u32>,
+    /// Whether it has woken or fallen behind, and has known of better blocks ever since. It may be ready meanwhile.
+    is_returning: bool,
     actions: VecDeque<Action>,
 }
 
@@ -159,6 +161,7 @@ impl Readiness {
             in_touch_from: Moment::START,
             trails_since: Moment::NEVER,
             fell_behind_at: None,
+            is_returning: false,
             actions: VecDeque::new(),
         }
     }
@@ -177,6 +180,14 @@ impl Readiness {
                 matches!(self.state, State::Woken(..)) && cx.clock.now < self.woken_at + LAG;
             cx.is_builder || !self.is_relaying(cx) || has_just_woken
         })
+    }
+
+    /// Whether it takes rescues on a tip that it expects to leave: it has woken or fallen behind, and has not caught up.
+    pub fn expects_better_tip(&self, cx: &Context<'_>) -> bool {
+        !cx.is_builder
+            && (self.is_returning || !self.is_ready(cx))
+            && self.why_no_rescues(cx).is_none()
+            && cx.chain.held_back_from().is_none()
     }
 
     /// Whether it has ever been ready.
@@ -290,7 +301,19 @@ impl Readiness {
             .min(self.review_lost_block(cx))
             .min(self.review_lagging_builders(cx));
         self.review_rival_builders(cx);
+        self.review_return(trails, cx);
         review_at
+    }
+
+    /// Bare headers begin no return, or one builder could keep every ladder from counting blocks.
+    fn review_return(&mut self, trails: bool, cx: &Context<'_>) {
+        let has_blocks = self.lags_since != Moment::NEVER
+            || cx.blocks.is_fetching_far_chain(Duration::ZERO, cx.clock.now);
+        let is_away = matches!(self.state, State::Woken(..) | State::Behind)
+            || self.awaits_an_answer(cx)
+            || self.has_started() && self.fell_behind_at.is_some() && has_blocks;
+        let lacks_more = trails || self.hearing.outrun_at.is_some();
+        self.is_returning = is_away || self.is_returning && lacks_more;
     }
 
     /// A node may catch up too quickly to become unready. Only blocks that join the chain count, since headers are free.

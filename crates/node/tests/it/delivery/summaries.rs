@@ -102,6 +102,18 @@ fn the_first_status_has_every_receipt_and_later_payments_get_theirs_unasked() {
 }
 
 #[test]
+fn statuses_share_one_wait_while_the_builders_are_silent() {
+    let mut rig = start();
+    let payments = [0, 1, 2, 3].map(|coin| pay(&mut rig, coin, 1_000));
+    rig.tamper = Some(Box::new(|[_, to], _| to != WALLET));
+    let asked_at = rig.now;
+    for tx in &payments {
+        assert!(builders_at(&mut rig, WALLET, tx).holding < MANY, "the control");
+    }
+    assert_eq!(rig.now - asked_at, Duration::from_millis(1_500));
+}
+
+#[test]
 fn a_listener_hears_of_the_delivery_of_open_payments_and_of_new_ones() {
     let mut rig = start();
     pay(&mut rig, 0, 3_000);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ferro_chain::Tx;
 use ferro_chain::wallet::{TxBuilder, Utxo};
 use ferro_node::{Call, LadderSubmission, Reply, SavedReply, Unready};
 
@@ -13,7 +14,12 @@ const BLOCKS: u32 = 100;
 
 /// The relay has missed blocks, of which the last made a coin that it has never seen. It learns of them, and then gets no more.
 fn behind(was_paused: bool) -> Rig {
+    behind_after(was_paused, |_| {})
+}
+
+fn behind_after(was_paused: bool, prepare: impl FnOnce(&mut Rig)) -> Rig {
     let mut rig = chain_of(layout(1, 1, &[(RELAY, 0)]), 1);
+    prepare(&mut rig);
     match was_paused {
         true => rig.hosts[RELAY].is_paused = true,
         false => drop(rig.ask(RELAY, Call::SetNetworkActive(false))),
@@ -70,4 +76,68 @@ fn only_the_first_of_a_row_of_pauses_holds_rescues_back() {
     rig.hosts[RELAY].is_paused = false;
     let reply = rig.submit(RELAY, &payment(0, 1_000), true);
     assert!(matches!(reply, Reply::Saved(SavedReply::Judged(Ok(_)))), "{reply:?}");
+}
+
+/// The relay has a rival of 100,000 sat for coin 0, which spends this coin too. It gets no block.
+fn beside_a_rival(was_paused: bool, other_coin: u32) -> Rig {
+    let rival = TxBuilder::new([0, other_coin].map(Utxo::genesis)).fee_sat(100_000).build();
+    let mut rig = behind_after(was_paused, |rig| {
+        rig.submit(0, &rival, true);
+        assert!(rig.happens(10, |rig| rig.node(RELAY).pool().contains(&rival.txid())));
+    });
+    rig.run_s(1);
+    assert!(rig.node(RELAY).pool().contains(&rival.txid()) && !rig.node(RELAY).is_ready());
+    rig
+}
+
+/// Gives the relay a ladder on this coin whose deadline is far off, and returns its rungs.
+fn hand_ladder(rig: &mut Rig, coin: u32) -> Vec<Tx> {
+    let rungs = Vec::from_iter((0..10).map(|rung| payment(coin, 1_000 << rung)));
+    let (children, deadline_height) = (rungs.clone(), 5 * BLOCKS);
+    let ladder =
+        LadderSubmission { parents: Vec::new(), children, deadline_height, rung_is_goal: false };
+    rig.call(RELAY, Call::Ladder(ladder));
+    rungs
+}
+
+#[test]
+fn a_relay_that_catches_up_outbids_only_the_rivals_that_builders_have() {
+    for was_paused in [false, true] {
+        for (other_coin, rung) in [(BLOCKS, 0), (BLOCKS + 1, 7)] {
+            let mut rig = beside_a_rival(was_paused, other_coin);
+            let rungs = hand_ladder(&mut rig, 0);
+            let shown =
+                |rig: &Rig| rungs.iter().position(|it| rig.node(0).pool().contains(&it.txid()));
+            assert!(rig.happens(8, |rig| shown(rig).is_some()), "{was_paused} {rung}");
+            assert_eq!((shown(&rig), rig.node(RELAY).is_ready()), (Some(rung), false));
+            assert_eq!(rig.first_answer(RELAY, 600), Some(1 + BLOCKS));
+            rig.run_s(10);
+            assert_eq!(shown(&rig), Some(rung));
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_catches_up_counts_blocks_only_once_it_has_them_all() {
+    for was_paused in [false, true] {
+        for (coin, is_confirmed) in [(BLOCKS, true), (0, false)] {
+            let mut rig = behind_after(was_paused, |rig| {
+                hand_ladder(rig, coin);
+                rig.run_s(5);
+            });
+            assert_eq!(rig.first_answer(RELAY, 600), Some(1 + BLOCKS));
+            rig.run_s(10);
+            let has_climbed =
+                rig.hosts[RELAY].events.iter().any(|it| it.kind.as_str() == "climbed");
+            assert_eq!(has_climbed, !is_confirmed, "{was_paused}");
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_catches_up_quotes_no_price_for_a_rival() {
+    for was_paused in [false, true] {
+        let reply = beside_a_rival(was_paused, BLOCKS).submit(RELAY, &payment(0, 1_000), true);
+        assert!(matches!(reply, Reply::NotReady(Unready::Stale)), "{reply:?}");
+    }
 }
