@@ -8,10 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-878 of 964 are fixed, and 10 are physical limits.
+878 of 965 are fixed, and 10 are physical limits.
 
 ## Open
 
+- A member that holds a close without a slot because of another member's witness fires it if it restarts alone, although the close may be revoked. Arm every close in a slot. ([Details](restart-forgets-anothers-witness.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
 - One builder can keep all the others from making blocks, by withholding one block and sending an invalid one every few seconds. ([Details](invalid-blocks-renew-a-withholders-stall.md))
@@ -371,6 +372,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [resent-ladder-keeps-a-beaten-side-member](resent-ladder-keeps-a-beaten-side-member.md) | 1 | broken promise | fixed |
 | [resent-ladder-outbids-its-own-bump](resent-ladder-outbids-its-own-bump.md) | 1 | broken promise | fixed |
 | [resent-ladder-pays-for-a-rival-again](resent-ladder-pays-for-a-rival-again.md) | 1 | broken promise | fixed |
+| [restart-forgets-anothers-witness](restart-forgets-anothers-witness.md) | 1 | broken promise | **open** |
 | [restore-publishes-a-revoked-state](restore-publishes-a-revoked-state.md) | 1 | broken promise | fixed |
 | [restore-revives-a-record-from-before-its-funding](restore-revives-a-record-from-before-its-funding.md) | 1 | broken promise | fixed |
 | [restore-revives-a-state-from-before-its-slot](restore-revives-a-state-from-before-its-slot.md) | 1 | broken promise | fixed |

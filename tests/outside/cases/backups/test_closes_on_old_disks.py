@@ -36,6 +36,18 @@ def copy_disks_and_revoke(members: list[Node], has_slot: bool, absent: Node | No
     time.sleep(1), gateway.kill()
 
 
+def hold_by_anothers_witness(builder: Node, members: list[Node]) -> None:
+    """The second member misses state 42, the third is down, and the first is put back."""
+    first, second, third = members
+    builder.start().reaches(0).mine()
+    start_members(members, builder)
+    copy_disks_and_revoke(members, has_slot=False, absent=second)
+    third.kill(), first.roll_back()
+    first.again().reaches(1), second.again().reaches(1)
+    time.sleep(2), builder.mine(8)
+    wait(lambda: isinstance(risks := tried(second.listatrisk), dict) and risks["held"], "the second member to hold the close")
+
+
 def gets_out(builder: Node) -> bool:
     return happens(lambda: builder.holds(REVOKED[0]) or is_confirmed(builder, REVOKED[0]), 5)
 
@@ -70,16 +82,21 @@ def resumed_group_fires_no_revoked_close_while_its_witness_is_open(lacks_slot: b
 
 @reporting_case
 def close_stays_held_when_the_member_whose_witness_holds_it_stops(is_stopped: bool) -> str | None:
-    """The second member misses state 42, the third is down, and the first is put back. The trigger is a plain stop of the first."""
+    """The trigger is a plain stop of the first member."""
     with Net(relays=3) as (builder, *members):
-        first, second, third = members
-        builder.start().reaches(0).mine()
-        start_members(members, builder)
-        copy_disks_and_revoke(members, has_slot=False, absent=second)
-        third.kill(), first.roll_back()
-        first.again().reaches(1), second.again().reaches(1)
-        time.sleep(2), builder.mine(8)
-        wait(lambda: isinstance(risks := tried(second.listatrisk), dict) and risks["held"], "the second member to hold the close")
+        hold_by_anothers_witness(builder, members)
         if is_stopped:
-            first.stop()
+            members[0].stop()
         return "the second member had listed state 41 as held, and has now sent it" if gets_out(builder) else None
+
+
+@reporting_case
+def close_stays_held_when_the_member_that_holds_it_restarts_alone(is_restarted: bool) -> str | None:
+    """The first member has stopped. The trigger is a plain restart of the second."""
+    with Net(relays=3) as (builder, *members):
+        first, second, _ = members
+        hold_by_anothers_witness(builder, members)
+        first.stop()
+        if is_restarted:
+            second.stop(), second.again().reaches(9)
+        return "the second member had listed state 41 as held, and has sent it after a restart" if gets_out(builder) else None
