@@ -47,7 +47,7 @@ Stamps say which call ends which. But armed records end no other, and a firing i
 - The backup's own tombstone was put below a later arming, and then ended the backup's own firing.
 - A rival close was put below the node's, and so below the tombstone of its own earlier copies. It is no longer moved.
 
-A thousand more seeds found two more. The backup's tombstone of a close's earlier copies ended the node's free copy, under one order of the clocks. And the backup's disarming took the place of the node's, so a merge that was cut short and repeated kept a disputed close.
+A thousand more seeds found two more. The backup's tombstone of a close's earlier copies ended the node's free copy, under one order of the clocks. And the backup's disarming took the place of the node's, so a merge that was cut short and repeated kept a disputed close. Of 2,000 more, one showed the same for an abandonment. Another lost a justice among three stores: one merge had put a payment on its stamp, and the next lowered both. Armed rows are now moved by their names. A third thousand lost one more: two stores had armed one justice, the merged row kept the backup's stamp, and a disarming that had seen only that call ended both. An armed twin is now lifted as a submitted one is.
 
 A test of real nodes then found two closes that name no `funding` and were not held: beside a disarming of the coin that one spends, and one that was armed before its funding existed, which looked like a justice. Any call that names a coin as a funding now makes closes of its unnamed spenders.
 
@@ -65,5 +65,8 @@ A test of real nodes then found two closes that name no `funding` and were not h
 
 - An import does not remember its source. If a stand-in had calls of its own before its restore, or is merged again without a new restore, its copies can pass for its own. That can keep a disarmed justice or list a needless dispute, and then a clock may decide which. It loses nothing.
 - A justice that the node fires while the merge runs counts as later than the backup's disarming.
+- A merge that is cut short can leave a lifted disarming, which its repeat takes for the node's own. It then disputes the backup's later close, and leaves that out. `MERGE_SEED=7319` shows it, as about one history of 3,000.
+- Among three stores, `MERGE_SEED=7672` loses a watch. It is not traced, but watches are still moved by their stamps, which two calls can share.
+- A node without a call of its own [can drop a fired justice](bugs/idle-stand-in-drops-a-fired-justice.md).
 - A store's own backup, and `importpackage` by itself, go by stamps.
 - Labels are not compared. The tombstone of a close's copies goes by its stamp, so a clock can decide whether a disputed close ends or is held.

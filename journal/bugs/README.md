@@ -8,10 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-878 of 965 are fixed, and 10 are physical limits.
+878 of 966 are fixed, and 10 are physical limits.
 
 ## Open
 
+- A node with a fast clock that has only restored a backup, and fired a justice from it, drops that if a later backup of the same store disarms its channel. Merge the stand-in's backup into the first store instead. ([Details](idle-stand-in-drops-a-fired-justice.md))
 - A member that holds a close without a slot because of another member's witness fires it if it restarts alone, although the close may be revoked. Arm every close in a slot. ([Details](restart-forgets-anothers-witness.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
 - One builder can make any node that it links to refuse packages with -28, by sending it a long branch without the first block. Submit to another node. ([Details](branch-without-its-first-block-keeps-a-node-unready.md))
@@ -129,6 +130,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [group-that-lost-commits-overwrites-its-backup](group-that-lost-commits-overwrites-its-backup.md) | 1 | lost data | fixed |
 | [group-undoes-its-stand-ins-calls](group-undoes-its-stand-ins-calls.md) | 1 | lost data | fixed |
 | [heartbeat-makes-a-returning-member-pay](heartbeat-makes-a-returning-member-pay.md) | 1 | lost data | fixed |
+| [idle-stand-in-drops-a-fired-justice](idle-stand-in-drops-a-fired-justice.md) | 1 | lost data | **open** |
 | [kill-hides-a-states-firing](kill-hides-a-states-firing.md) | 1 | lost data, wrong answer | fixed |
 | [ladder-armed-for-a-timelock-is-already-late](ladder-armed-for-a-timelock-is-already-late.md) | 1 | lost data | fixed |
 | [ladder-in-doubt-ends-its-acknowledged-bump](ladder-in-doubt-ends-its-acknowledged-bump.md) | 1 | lost data | fixed |

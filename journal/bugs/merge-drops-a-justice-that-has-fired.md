@@ -21,4 +21,4 @@ In a merge, a firing that is no state of its channel [counts as awake since its 
 
 ## Cost
 
-A justice that fired after its channel was disarmed at the other store is sent, and can cost its fee.
+A justice that fired after its channel was disarmed at the other store is sent, and can cost its fee. A node without a call of its own [still goes by stamps](idle-stand-in-drops-a-fired-justice.md).

@@ -15,11 +15,15 @@ impl Merge {
         // The backup's own disarmings may move too.
         let firings = self.backup.history.calls.iter().filter(|it| it.outlasts_disarming());
         plan.awake[1].extend(firings.filter_map(Call::key));
+        // A node that has only restored this store's earlier backup is that store still, and goes by stamps.
+        let has_served = self.node.unseen().next().is_some();
         for (ours, theirs) in self.node.history.beside(&self.backup.history) {
-            plan.awake[0].extend(
-                firings_beside_disarmings((&self.node, ours), (&self.backup, theirs))
-                    .filter_map(Call::key),
-            );
+            if has_served {
+                plan.awake[0].extend(
+                    firings_beside_disarmings((&self.node, ours), (&self.backup, theirs))
+                        .filter_map(Call::key),
+                );
+            }
             let views = [(&self.node, ours), (&self.backup, theirs)];
             for (place, (own, other)) in views.into_iter().zip(views.into_iter().rev()).enumerate()
             {

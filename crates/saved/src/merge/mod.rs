@@ -109,7 +109,8 @@ impl Merge {
             }
             if ruling.favours_backup(other) {
                 // A twin takes the place of the node's own call, which must stay one that no other store has seen.
-                let stands_for_both = other.is_twin_of(own) && own.stamp > self.node.seen_upto;
+                let is_twin = other.is_twin_of(own) || other.arms_same_as(own);
+                let stands_for_both = is_twin && own.stamp > self.node.seen_upto;
                 // A repeat ends only what came before its first call.
                 let is_first_open = own.name.is_some() && other.first > self.backup.seen_upto;
                 let from = if is_first_open { other.first } else { other.stamp };
@@ -247,11 +248,10 @@ fn between_wishes(own: &Call, other: &Call, subject: Subject) -> Option<Ruling> 
         }
         (true, false) => (own, other),
         (false, true) => (other, own),
-        // A channel keeps one tombstone. The node's must outlast a merge that is cut short, to be ruled on again.
+        // Only the later of two endings is kept. The node's must outlast a merge that is cut short, to be ruled on again.
         (false, false) => {
-            let are_disarmings =
-                matches!(subject, Subject::Channel(_)) && own.name.or(other.name).is_none();
-            return are_disarmings.then_some(Ruling::Node);
+            let is_plain = matches!(subject, Subject::Channel(_) | Subject::Tx(_));
+            return (is_plain && own.name.or(other.name).is_none()).then_some(Ruling::Node);
         }
     };
     // That tombstone may stand for a close's revocation, so no ruling puts it below the close.

@@ -30,6 +30,8 @@ pub struct MergePlan {
     lowered: BTreeMap<Timestamp, Timestamp>,
     /// The same for the tombstones of rows' copies.
     lowered_copies: BTreeMap<u64, Timestamp>,
+    /// And for armed rows, which must not follow another call that an earlier merge has given their stamp.
+    lowered_rows: BTreeMap<(Timestamp, Txid), Timestamp>,
     /// The records that could only undo something of the node's. A remainder has the stamp of its whole.
     left_out: Keys,
     /// The closes and the firings that are [amended](super::amendments): the node's, and the backup's.
@@ -57,8 +59,10 @@ impl MergePlan {
         let below = Timestamp(winner.0.saturating_sub(1));
         if let Some(id) = call.copies {
             self.lowered_copies.entry(id).and_modify(|it| *it = below.min(*it)).or_insert(below);
+        } else if let Some(key) = call.key().filter(|_| call.is_armed() && !call.has_fired) {
+            self.lowered_rows.entry(key).and_modify(|it| *it = below.min(*it)).or_insert(below);
         } else if call.fate != Fate::Stands {
-            if *self.lifted.get(&call.stamp).unwrap_or(&call.stamp) >= winner {
+            if self.lift_of(call.stamp) >= winner {
                 self.leave_out(call);
             }
         } else if self.stamp_for(call.stamp) >= winner {
@@ -96,6 +100,7 @@ impl MergePlan {
         self.lifted.is_empty()
             && self.lowered.is_empty()
             && self.lowered_copies.is_empty()
+            && self.lowered_rows.is_empty()
             && self.left_out.is_empty()
             && self.held[1].is_empty()
             && self.awake[1].is_empty()
@@ -112,9 +117,13 @@ impl MergePlan {
             if is_left_out {
                 return None;
             }
+            let name = rows.armed_name();
             let restamp = |stamp, copies: Option<u64>| {
                 let most = copies.and_then(|id| self.lowered_copies.get(&id));
-                most.into_iter().copied().fold(self.stamp_for(stamp), Timestamp::min)
+                let most = most.or(name.and_then(|it| self.lowered_rows.get(&it)));
+                let moved =
+                    if name.is_some() { self.lift_of(stamp) } else { self.stamp_for(stamp) };
+                most.into_iter().copied().fold(moved, Timestamp::min)
             };
             return rows.export_with(restamp, is_held).map(Cow::Owned).or(same);
         }
@@ -135,8 +144,12 @@ impl MergePlan {
         }
     }
 
+    fn lift_of(&self, stamp: Timestamp) -> Timestamp {
+        *self.lifted.get(&stamp).unwrap_or(&stamp)
+    }
+
     fn stamp_for(&self, stamp: Timestamp) -> Timestamp {
-        *self.lowered.get(&stamp).or(self.lifted.get(&stamp)).unwrap_or(&stamp)
+        self.lowered.get(&stamp).copied().unwrap_or(self.lift_of(stamp))
     }
 
     /// Returns whether its call has moved.
@@ -147,8 +160,7 @@ impl MergePlan {
         }
         record.timestamp = new;
         // A lifted repeat stays one, and ends nothing that its first call did not.
-        record.repeats_since =
-            *self.lifted.get(&record.repeats_since).unwrap_or(&record.repeats_since);
+        record.repeats_since = self.lift_of(record.repeats_since);
         if record.repeats_since >= new {
             record.repeats_since = Timestamp(0);
         }

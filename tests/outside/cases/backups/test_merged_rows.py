@@ -149,6 +149,23 @@ def merge_keeps_a_justice_that_fired_at_a_stand_in_with_a_fast_clock(is_fast: bo
 
 
 @reporting_case
+def idle_stand_in_with_a_fast_clock_keeps_its_fired_justice_in_a_merge(is_fast: bool) -> str | None:
+    """As above, but the stand-in has taken no call, and gets the first node's later backup."""
+    with two_stores() as (builder, node, other):
+        cheat, justice = channel(1)
+        arm(node, justice, 1), succeed(node, "packages", "backup", backup := node.dir / "first")
+        node.stop(), succeed(restart([other], 3_600 * is_fast), "packages", "restore", backup)
+        builder.accept(cheat)
+        need(happens(lambda: state(other, justice) == "pooled", 10), "the justice has not fired")
+        other.stop(), builder.abandonpackage(cheat.txid), builder.stop()
+        builder.again().reaches(1), node.again().reaches(1).abandonarmed(point(1))
+        succeed(node, "packages", "backup", backup := node.dir / "second"), node.stop()
+        need(state(other.again().reaches(1), justice) != -5, "the justice was lost before the merge")
+        code, _ = command(other, "packages", "restore", backup, "--merge")
+        return None if state(other, justice) != -5 else f"the merge exits {code}, and the fired justice is gone"
+
+
+@reporting_case
 def merge_revives_no_payment_that_both_stores_have_bumped(is_repeated: bool) -> str | None:
     """spec.md: what was superseded stays ended. The trigger is that the wallet sent its bump to the other store twice."""
     with two_stores() as (builder, node, other):

@@ -236,7 +236,7 @@ impl World {
 fn seeds(count: u64) -> impl Iterator<Item = u64> {
     let first = std::env::var("MERGE_SEED").map_or(0, |it| it.parse().unwrap());
     let count = std::env::var("MERGE_SEEDS").map_or(count, |it| it.parse().unwrap());
-    [752, 904, 1_009, 1_479, 2_225, 2_465]
+    [752, 904, 1_009, 1_479, 2_225, 2_465, 5_799, 6_585, 7_089]
         .into_iter()
         .filter(move |_| first == 0)
         .chain(first..first + count)

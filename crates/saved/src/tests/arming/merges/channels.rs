@@ -141,6 +141,8 @@ fn no_merge_ends_a_justice_that_has_fired_at_either_store() {
                 fired.extend((0..2).filter(|it| rig.state(&justices[*it]) == Some(Pooled)));
             }
             let [node, other] = if world.calls.random() { [0, 1] } else { [1, 0] };
+            // One without a call of its own goes by stamps: see `idle-stand-in-drops-a-fired-justice`.
+            world.side(node).call(0, Thing::Watch, true);
             let backup = world.side(other).backup();
             (seed % 3 == 0).then(|| world.side(node).begin_merge(&backup, seed as usize % 5));
             [(); 2].map(|()| {
