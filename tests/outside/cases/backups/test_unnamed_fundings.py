@@ -48,3 +48,30 @@ def merge_holds_a_disputed_close_that_is_older_than_its_funding(is_older: bool) 
             node.armpackage(hexes(revoked))
         other.armpackage(hexes(close_of(funding.out(0), 42, 500)))
         return merge_and_wait(builder, node, other, revoked[0])
+
+
+@reporting_case
+def merge_holds_an_early_close_whose_fee_coin_was_unborn_too(is_unborn: bool) -> str | None:
+    """State 41 is armed before its funding is sent. In the control its fee coin has confirmed by then."""
+    with builder_and_relay() as (builder, node):
+        other, funding, payout = another_store(builder), Tx([coin(1)], 500), Tx([coin(2)], 500)
+        builder.block(*[] if is_unborn else [payout]), node.reaches(2)
+        commitment = Tx([funding.out(0)], 341, outputs=2)
+        node.armpackage(hexes([commitment, Tx([commitment.out(0), payout.out(0)], 2_000, locktime=6)]))
+        builder.block(funding, *[payout] if is_unborn else []), node.reaches(3), other.reaches(3)
+        other.armpackage(hexes(close_of(funding.out(0), 42, 500)))
+        return merge_and_wait(builder, node, other, commitment)
+
+
+@reporting_case
+def merge_holds_no_justice_for_its_lock_time(has_lock_time: bool) -> str | None:
+    """The lost store has the justice. Its stand-in has a timed claim of the same output, armed after the cheat confirmed."""
+    with builder_and_relay() as (builder, node):
+        other, cheat = another_store(builder), Tx([coin(1)], 500)
+        justice = Tx([cheat.out(0)], 5_000, locktime=int(has_lock_time))
+        other.armpackage([justice.hex])
+        succeed(other, "packages", "backup", backup := other.dir / "backup"), other.stop()
+        builder.block(cheat), node.reaches(2)
+        node.armpackage([Tx([cheat.out(0)], 2_000, locktime=500).hex])
+        code, _ = command(node, "packages", "restore", backup, "--merge")
+        return None if happens(lambda: builder.holds(justice), 4) else f"the merge exits {code}, and the justice is not sent: {node.listatrisk()['held']} held"

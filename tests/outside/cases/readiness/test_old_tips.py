@@ -97,3 +97,20 @@ def woken_relay_raises_no_ladder_whose_goal_has_confirmed() -> None:
     need(rung_after_its_goal_confirmed(False) == 0, "the control climbed")
     need((rung := rung_after_its_goal_confirmed(True)) is not None, "no rung was shown")
     promise(rung == 0, f"twelve blocks after its goal confirmed, the ladder went from 1000 to {1_000 << rung} sat")
+
+
+def rung_beside_its_own_dead_record(is_silent: bool) -> int | None:
+    with builder_and_relay() as (builder, relay, route):
+        relay.accept(rival := Tx([coin(0), coin(50)], 100_000))
+        wait(lambda: builder.holds(rival), "the rival")
+        with asleep(relay, route, is_silent):
+            builder.block(Tx([coin(50)], 1_000))
+            builder.mine(4)
+        return shown_rung(builder, relay, Ladder(count=10).submit(relay))
+
+
+@case
+def woken_relay_outbids_no_dead_record_of_its_own() -> None:
+    need(rung_beside_its_own_dead_record(False) == 0, "the control climbed")
+    need((rung := rung_beside_its_own_dead_record(True)) is not None, "no rung was shown")
+    promise(rung == 0, f"with no live rival the ladder pays {1_000 << rung} sat, where 1000 would do")
