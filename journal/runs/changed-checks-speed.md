@@ -42,6 +42,21 @@ It found no way in which a rescue could now be timed too short, or a lost transa
 | `a_loop_that_stays_starved_is_mostly_in_the_background` | 2 to 4 s of 60, where it was 6 to 12 | As strict. Both bounds follow the new constant. |
 | `lab/tools/short-builders` (read later, by another review) | The load is told of no process, and the tool fails if a node counted as stopped. | Stricter. The load took a squeezed builder for paused, and did not wait for it. Load, squeeze and limits are the same. A death now shows only by failed calls, and the report has no figures for CPU or memory. Earlier runs may have left the squeezed builders out. |
 
+## Groups and merges
+
+A third review read these, and wrote none of them. It ran only the case that is named below. The cure for returning relays only added tests.
+
+| Check | What changed | Verdict |
+|---|---|---|
+| The node's model, `check_statuses` | A status may be -20 for a txid of a call that is in doubt. | Follows the product, and no other txid may get it. **A little looser:** the model neither demands that answer nor bounds how long it lasts. `a_call_in_doubt_is_not_denied_while_a_kill_could_bring_it_back` does both. |
+| The node's model, `leave_open` | The next listing must have a form of an acknowledged wish. | Stricter. It only adds a violation. |
+| `no-leader-no-climb` | A climb needs a rival that a builder may have held, and has a highest rung. | Stricter. The new excuse implies the old one, and each new condition has a doctored history. |
+| The model of slots, `form_group` | A stand-in's fence outlasts the forming of a group. | Follows the product. The model allows that refusal and never demands it, but `a_stand_in_that_forms_a_group_still_takes_no_new_state` demands it and its end. |
+| `a_sole_survivor_shows_the_top_rung_…` | It is no longer expected to fail. | Stricter, with the same seed and 5 s. A second test shows what is left after 1 s. |
+| `no_merge_ends_a_justice_that_has_fired_at_either_store` | The node always has a call of its own. | **Looser.** It leaves out histories that it had covered, and that the product now fails. They are [an open bug of rank 1](../bugs/idle-stand-in-drops-a-fired-justice.md), whose case passes on a8b94f56 and fails after a9931781, which brought it back to cure another. Take that call out once it is fixed. |
+| The same, and `no_merge_leaves_a_revoked_state_free_…` | One seed in three begins with a merge that is cut short. | A harder history, but in place of the plain one. For those seeds a dispute counts if either merge lists it. |
+| The models in `merges.rs` | They have five more seeds that once failed, and amend the node's records as the command does. | Stricter. |
+
 ## What it found besides
 
 | | Now |
