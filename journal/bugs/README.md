@@ -8,12 +8,11 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-878 of 969 are fixed, and 10 are physical limits.
+880 of 969 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A node with a fast clock that has only restored a backup, and fired a justice from it, drops that if a later backup of the same store disarms its channel. Merge the stand-in's backup into the first store instead. ([Details](idle-stand-in-drops-a-fired-justice.md))
-- A merge does not hold a disputed close that was armed before both its funding and its fee coin existed, with neither a slot nor `funding`. Arm every close in a slot. ([Details](merge-frees-an-early-close-with-two-unborn-parents.md))
 - A member that holds a close without a slot because of another member's witness fires it if it restarts alone, although the close may be revoked. Arm every close in a slot. ([Details](restart-forgets-anothers-witness.md))
 - At a relay that is catching up after a pause, a new ladder pays to outbid one of that relay's own saved packages, although a missed block has ended it. It pays no more than its top rung. ([Details](woken-relay-outbids-its-own-dead-record.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
@@ -53,7 +52,6 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - For 4 s after it has lost its group, a member shows a ladder's top rung up to 0.5 s after the block that calls for it. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - If a builder's line begins to lose packets at random while traffic is light, the builder can get only about 400 payments a second for as long as the losses last. ([Details](lossy-line-starves-a-builder-when-traffic-rises.md))
-- A merge holds a justice that has a lock time and no `funding`, if the other store has armed a timed claim of the same output. The merge then fails and `listatrisk` counts it, so submit that justice yourself. ([Details](merge-holds-a-justice-for-its-lock-time.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
@@ -366,7 +364,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
 | [merge-frees-a-close-of-a-disarmed-channel](merge-frees-a-close-of-a-disarmed-channel.md) | 1 | broken promise | fixed |
-| [merge-frees-an-early-close-with-two-unborn-parents](merge-frees-an-early-close-with-two-unborn-parents.md) | 1 | broken promise | **open** |
+| [merge-frees-an-early-close-with-two-unborn-parents](merge-frees-an-early-close-with-two-unborn-parents.md) | 1 | broken promise | fixed |
 | [merge-takes-an-early-close-for-a-justice](merge-takes-an-early-close-for-a-justice.md) | 1 | broken promise | fixed |
 | [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | fixed |
 | [old-disk-fires-a-close-without-a-slot](old-disk-fires-a-close-without-a-slot.md) | 1 | broken promise | fixed |
@@ -712,7 +710,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [markcomplete-is-answered-before-it-is-written](markcomplete-is-answered-before-it-is-written.md) | 2 | broken promise | fixed |
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [merge-forgets-a-records-funding](merge-forgets-a-records-funding.md) | 2 | broken promise | fixed |
-| [merge-holds-a-justice-for-its-lock-time](merge-holds-a-justice-for-its-lock-time.md) | 2 | broken promise | **open** |
+| [merge-holds-a-justice-for-its-lock-time](merge-holds-a-justice-for-its-lock-time.md) | 2 | broken promise | fixed |
 | [merge-revives-a-payment-that-both-stores-bumped](merge-revives-a-payment-that-both-stores-bumped.md) | 2 | broken promise | fixed |
 | [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |

@@ -1,15 +1,11 @@
 # merge-frees-an-early-close-with-two-unborn-parents
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 1
 - **Kind:** broken promise
 - **Found by:** a model's test of [the cure for an early close](merge-takes-an-early-close-for-a-justice.md)
 - **Cases:** `merge_holds_an_early_close_whose_fee_coin_was_unborn_too`
-- **Tests:** none
-
-## Known issue
-
-A merge does not hold a disputed close that was armed before both its funding and its fee coin existed, with neither a slot nor `funding`. Arm every close in a slot.
+- **Tests:** `merge_holds_an_early_close_whose_fee_coin_was_unborn_too`
 
 ## How it showed
 
@@ -19,6 +15,10 @@ The node armed state 41 before the funding transaction and the parent of its fee
 
 By the code: `may_be_early` in `saved/src/merge/history.rs` asks for exactly one awaited parent. With two, the row stays a `Kind::Guard`, which `doubted` passes over.
 
-## Left to try
+## Fix
 
-Dropping that count would hold [more justices](merge-holds-a-justice-for-its-lock-time.md). Ask instead whether the record's lock outlasted its parents' arrival, as a single store does. No cure has been built.
+The sign of an early close is a lock time that had yet to end at its arming, however many parents it awaited.
+
+## Cost
+
+A lock time that is a date counts as not ended, since a row keeps only the height of its arming.

@@ -1,15 +1,11 @@
 # merge-holds-a-justice-for-its-lock-time
 
-- **State:** open
+- **State:** fixed
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** a model's test of [the cure for an early close](merge-takes-an-early-close-for-a-justice.md)
 - **Cases:** `merge_holds_no_justice_for_its_lock_time`
-- **Tests:** none
-
-## Known issue
-
-A merge holds a justice that has a lock time and no `funding`, if the other store has armed a timed claim of the same output. The merge then fails and `listatrisk` counts it, so submit that justice yourself.
+- **Tests:** `merge_holds_no_justice_for_its_lock_time`
 
 ## How it showed
 
@@ -21,6 +17,10 @@ The manual says of held closes that justices go on.
 
 By the code: `may_be_early` in `saved/src/merge/history.rs` takes any lock time above 0 for the sign of a close, even one that had passed before the arming.
 
-## Left to try
+## Fix
 
-Count only a lock that had yet to end at the arming. No cure has been built.
+The sign of an early close is a lock time that had yet to end at its arming, however many parents it awaited.
+
+## Cost
+
+A lock time that is a date counts as not ended, since a row keeps only the height of its arming.

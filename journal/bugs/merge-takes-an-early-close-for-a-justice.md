@@ -17,7 +17,7 @@ By the code: a row that awaited a parent, and has neither a slot nor `funding`, 
 
 ## Fix
 
-In a merge, an arming without `funding` counts as a close if either store names its awaited coin as a funding. So it does if it has a lock time and one awaited parent, and either store has a timed spend of that coin armed.
+In a merge, an arming without `funding` counts as a close if either store names its awaited coin as a funding. So it does if its lock time had yet to end at its arming, and either store has a timed spend of that coin armed.
 
 ## Cost
 

@@ -62,7 +62,7 @@ pub(super) struct Call {
     /// Whether it names a funding, and whether it spends that.
     pub has_funding: bool,
     pub is_state: bool,
-    /// Whether it has a lock time, and has awaited one parent, which may have been its funding.
+    /// Whether its lock time had yet to end at its arming, so that what it awaited may have been its funding.
     pub may_be_early: bool,
     /// Whether it is an arming that has become a record.
     pub has_fired: bool,
@@ -92,6 +92,8 @@ pub(crate) struct Trigger<'a> {
     pub funding: Option<OutPoint>,
     pub awaited: &'a [Txid],
     pub blocks: Option<u32>,
+    /// The tip at its arming. A record has not kept that, and has the highest.
+    pub height: u32,
 }
 
 /// The calls of one store.
@@ -189,6 +191,7 @@ impl History {
             funding: fuse.funding,
             awaited: &fuse.awaited,
             blocks: (rungs > 0).then_some(fuse.blocks),
+            height: u32::MAX,
         });
         let kind = match rungs {
             _ if trigger.is_some() => Kind::Guard,
@@ -225,10 +228,10 @@ impl History {
             txs.iter().flat_map(|tx| tx.outpoints().map(|coin| (coin, start_of(tx.txid()))));
         let mut spends = BTreeMap::from_iter(spends);
         let funding = trigger.and_then(|trigger| trigger.funding);
-        if let Some(Trigger { awaited, .. }) = trigger {
+        if let Some(Trigger { awaited, height, .. }) = trigger {
             let claim = memo.and_then(|memo| memo.claim.as_ref());
             call.slot = claim.map(|it| NonZeroU64::MIN | start_of(it.key(call.owner)));
-            call.may_be_early = awaited.len() == 1 && txs.iter().any(|tx| tx.lock_time() > 0);
+            call.may_be_early = txs.iter().any(|tx| tx.lock_time() > *height);
             call.has_funding = funding.is_some();
             call.is_state = funding.is_some_and(|it| spends.contains_key(&it));
             if !is_justice(txs.iter().copied(), (awaited, funding), memo) {

@@ -121,7 +121,12 @@ impl WatchChange {
                     let arming = armed.open().expect("an import is checked");
                     let rungs = armed.ladder.map_or(0, |(rungs, _)| rungs as usize);
                     let Armed { funding, awaited, memo, .. } = &**armed;
-                    let trigger = Trigger { funding: *funding, awaited, blocks: armed.blocks() };
+                    let trigger = Trigger {
+                        funding: *funding,
+                        awaited,
+                        blocks: armed.blocks(),
+                        height: armed.height,
+                    };
                     let Removal::Copies(_, id) = armed.copies() else { continue };
                     history.add_armed(
                         call,
