@@ -86,7 +86,7 @@ The rig now times payments too, and asks for no ban and a recovery within 5 s. *
 
 Only the last run had that last change. In the first two it had 0.09 core, which is about what its rescues alone take, so the rule has a floor.
 
-**Among twelve real builders with four squeezed, none of 11,720 timed packages and payments was late**, and the slowest took 3.4 s. That is one run of `lab/tools/short-builders --rate 1500 --exits 120`, at a load of 140. The four said so only after 20 to 30 s, and nearly every source had a courier, so it tries the giving and hardly the leaving out.
+*Among twelve real builders with four squeezed, one run had none of 11,720 timed packages late. That result is void: the load took the squeezed builders for stopped, and did not wait for them. [The mended check](second-run-of-12000.md#the-gate) passes.*
 
 | `ferro sim census`, seed 1 | Short | The slowest rescue, s | Late payments |
 |---|--:|--:|--:|
