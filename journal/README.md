@@ -258,7 +258,7 @@ For the design as a whole, start with [courier](courier.md), [carriers](carriers
 | [A director that waits for nobody](director.md) | The lab's director stalled when rescues were late, and its fill and reorganization hung on slow nodes. It now hears only of changes, asks the quickest builders, and names those that lacked a rescue. |
 | [Rehearsals with every fault](rehearsals-with-faults.md) | The faults are scheduled and checked. The storm fills a host of 52 relays, and 32 fit. |
 | [The run of 12,000](run-of-12000.md) | Nothing was late when calm. In the storm eleven slow builders fell behind and stayed there, so most packages were late. It lists what must change. |
-| [The second run of 12,000](second-run-of-12000.md) | What it was to answer, and what was mended in its judges. |
+| [The second run of 12,000](second-run-of-12000.md) | 25 rescues were late: at narrowed builders, and at relays that ran out of memory after a cut. It has where the time goes, and what stands in the way. |
 | [7,404 nodes](run-of-7404.md) | The calm passed. In the storm 43 packages and half of a herd were late, behind narrow builders and two slow hosts. It has the table of where the time goes. |
 | [4,624 nodes](large-run.md) | The calm passed. In the storm the builders' networks filled one after another, and a quarter of the packages were late. |
 | [Rehearsals with every fault](rehearsals-with-faults.md) | The faults are scheduled and checked. The calm fits at 52 relays to 8 cores, and the storm fills a host of 28. It has the table of where the time goes, and what must change before 12,000 can pass. |

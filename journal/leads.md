@@ -66,9 +66,16 @@ These were seen or read after 5c6418f6, and have no case yet. Forms that a fix l
 - In a rehearsal a herd's operator made calls wait 6 to 27 s before it [fell behind](bugs/relay-refuses-rescues-once-its-link-is-back.md). That is not traced.
 - Two cycled rescues of that rehearsal never came back. Their attackers' withdrawals had entered at stalled relays, and the replies were not logged. They now are.
 - One hostile run of three [had three late payments](runs/beside-f7429a71.md), and a p99 of 8.5 s at the node with one honest peer.
-- The director stalls when many rescues are late.
-- The merge counts every pooled transaction as undelivered if one host is a block behind, and asks only once about a transaction whose node is slow.
-- The two judges disagree about 523 deadlines in the cut.
+
+From [the second run](second-run-of-12000.md#the-failures-traced):
+
+- A host that loses power forgets its last bumps, so their originals count as lost. It should ask `listpackages` whether they were superseded. Six such are unproven.
+- The merge does not know a block that came after its witnesses had stopped. The fill still misses its time.
+- The two builders that lost power were not seen in time to hold about 6,000 packages each. Their observers' records were cut too.
+- Two cases of summaries outside CI each failed once on busy cores: one with "a delivery was not told", and one beside f7429a71.
+- A node that is only cut off still gives quotes, where the specification says -28.
+- A merge frees a close without a slot if the other store abandoned a later one with a slot. That was seen twice, before the last cures of merges.
+- `a_tip_from_the_future_grows_stale_like_any_other` failed once on a busy disk, and the control of `a_member_that_missed_the_upgrade_goes_on_when_it_returns` once.
 
 ## Open since offers wait for the feed
 

@@ -36,7 +36,9 @@ Most of a large network is relays that [a feed](feed.md) brings nearly everythin
 
 An earlier profile was recorded on five cores of a busy machine. Two runs failed a gate there, though their histories broke no promise. The group's run ended early with error -20 three times in three, with 300,000 packages beside another run and with 120,000 alone. A release build passed it once. We think that a counting leader is too slow to commit in time, but have not traced it. It had what the last two of those runs did until then.
 
-The present one is of 2e63ae81, on four cores of a busy machine. It adds two runs of fed relays, one with full pools and one with real signatures. **What it gains over the last was not measured.**
+The present one is of ca491d90, on an idle machine, where every run passed. It adds a run with twelve builders, since only more than eight give summaries. What it gains was not measured.
+
+The one before was of 2e63ae81, on four cores of a busy machine. It adds two runs of fed relays, one with full pools and one with real signatures. **What it gains over the last was not measured.**
 Two runs failed, and neither history broke a promise. The herd was late when we ran it again on counting nodes, with a p99 of 11.8 s against a release build's 9.98 on those cores.
 The run with `--pins` had no contest, since those stop 16 s before a block and its blocks were 10 s apart. They are now 20 s apart, which this profile lacks.
 
