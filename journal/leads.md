@@ -108,10 +108,3 @@ Read only:
 - A second start on a damaged, full disk doubts everything again.
 - The reserve of a full disk, the events' buffer and the rotation's turns have no owners. The strangers' old cases have not been played as an account.
 - A fellow's flood may make a builder say that it is short.
-
-## Reproduced after 0cc7bfd3's cure for early closes
-
-Both are open bugs, and lack a page only because a page needs a test in CI. Each showed in three runs of three on real nodes, two of them with that cure. To play one, vary the case named, in `tests/outside/cases/backups/test_unnamed_fundings.py`. By the code, `may_be_early` in `saved/src/merge/history.rs` causes both: it compares only lock times with the height of the arming.
-
-- **Rank 1: a merge frees a revoked early close whose only lock is relative.** In `merge_holds_a_disputed_close_that_is_older_than_its_funding`, make state 41 `[Tx([funding.out(0)], 2_041, sequence=4)]`, and 42 the same with a fee of 2,042 and a sequence of 400. The merge exits with 0, and the builder gets 41. If 41 is armed after the funding has confirmed, it is not sent. Arm every close in a slot.
-- **Rank 2: a merge still holds a justice whose lock ended before its cheat.** In `merge_holds_no_justice_for_its_lock_time`, mine three blocks before the cheat, and give the justice a lock time of 3, or the long past time 0x20000029. The merge exits with 1, and the justice is not sent. With the cure and a lock time of 1 it is.

@@ -102,7 +102,7 @@ In the storm it was 0.48 to 0.85 s in each minute but that of the narrow network
 3. **Blocks on full hosts.** They take 46 times their limit at the median. Late in the storm, signatures were 13 to 20% of three hosts that we profiled, and no other function stood out.
 4. **Packets.** The median builder's host passed 18,000 to 26,000 a second in the storm, against a goal of 15,000. [Most writes go to different couriers](builders-loop.md), so only fewer messages would cut them.
 
-Our wrong guess was that the rehearsal would show whatever a full host does in the cut. Its two cut-off hosts came within a gigabyte of their memory, and we did not look.
+Our wrong guess was that the rehearsal would show whatever a full host does in the cut. Its two cut-off hosts had at most a gigabyte left, which we saw and did not follow up.
 
 ## What changed in the merge
 

@@ -8,11 +8,12 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 
 <!-- Written by tests/outside/bugs/list. -->
 
-880 of 969 are fixed, and 10 are physical limits.
+880 of 973 are fixed, and 10 are physical limits.
 
 ## Open
 
 - A node with a fast clock that has only restored a backup, and fired a justice from it, drops that if a later backup of the same store disarms its channel. Merge the stand-in's backup into the first store instead. ([Details](idle-stand-in-drops-a-fired-justice.md))
+- A merge can publish a revoked close that was armed without a slot before its funding existed, if its only lock is relative. Arm every close in a slot. ([Details](merge-frees-an-early-close-with-a-relative-lock.md))
 - A member that holds a close without a slot because of another member's witness fires it if it restarts alone, although the close may be revoked. Arm every close in a slot. ([Details](restart-forgets-anothers-witness.md))
 - At a relay that is catching up after a pause, a new ladder pays to outbid one of that relay's own saved packages, although a missed block has ended it. It pays no more than its top rung. ([Details](woken-relay-outbids-its-own-dead-record.md))
 - On three busy cores, one account's flood of large calls can delay another's call by over a second, and in a group leave it in doubt. ([Details](accounts-flood-delays-anothers-rescue.md))
@@ -46,12 +47,15 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 - A relay that starts with its upstream can lack much of the builders' pool for minutes. ([Details](fed-relay-misses-what-its-upstream-syncs.md))
 - What a full relay acknowledged during a cut of over 12 s can reach the builders minutes after the heal. ([Details](full-relay-forgets-what-it-took-in-a-cut.md))
 - While a group's leader lacks a block that its gateway has shown, every `submitladder` gets -20, but the gateway's `/health` is 200. The members still send the ladder to the builders, so repeat the call. ([Details](gateway-is-healthy-while-its-leader-is-behind.md))
+- A relay on the losing side of a cut can take 750 MiB while it switches between full blocks, where the lab allows it 500. On a crowded host the kernel then kills some. ([Details](healed-cut-exhausts-a-hosts-memory.md))
 - With the sample for HAProxy and a full strangers' quota, wallets stay on a frozen or stopped server. ([Details](last-resort-keeps-wallets-on-a-frozen-server.md))
 - Under attack, ordinary payments can be over ten seconds late at a reorganization. ([Details](late-payments-at-a-reorganization.md))
 - `examples/ldk` arms no justice for a state that is revoked while the next block would cost more than the cheat's balance, and reports nothing. ([Details](ldk-example-arms-nothing-in-a-spike.md))
 - For 4 s after it has lost its group, a member shows a ladder's top rung up to 0.5 s after the block that calls for it. After a start it takes 2 s. ([Details](leaderless-group-waits-at-its-deadline.md))
 - The plugin arms no penalty if the path of `lightning-rpc` has over 107 bytes. ([Details](long-directory-arms-no-penalty.md))
 - If a builder's line begins to lose packets at random while traffic is light, the builder can get only about 400 payments a second for as long as the losses last. ([Details](lossy-line-starves-a-builder-when-traffic-rises.md))
+- A merge can hold back a justice whose lock time is a date, or ended between its arming and the cheat, if the other store has a timed claim of the same output. The merge then exits with 1. ([Details](merge-holds-a-justice-whose-lock-has-ended.md))
+- While a builder's line has less than half the room that it needs, payments, and rescues from a node with no courier and one honest peer, can reach it only when the line is free again. ([Details](narrowed-builder-gets-gossip-late.md))
 - While the Electrum server searches for an old anchor's spender, that connection hears nothing, for ten seconds or more. ([Details](outpoint-search-deafens-its-wallet.md))
 - A partner's quick bumps can make the Electrum server disconnect a wallet that follows that output. ([Details](partners-bumps-disconnect-an-outputs-subscriber.md))
 - A builder with about half the processor time that it needs gets its rescues in time, but many payments after more than ten seconds. ([Details](payments-are-late-at-a-short-builder.md))
@@ -364,6 +368,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [member-that-missed-many-bumps-offers-a-beaten-payment](member-that-missed-many-bumps-offers-a-beaten-payment.md) | 1 | broken promise | fixed |
 | [members-pick-different-payers](members-pick-different-payers.md) | 1 | broken promise | fixed |
 | [merge-frees-a-close-of-a-disarmed-channel](merge-frees-a-close-of-a-disarmed-channel.md) | 1 | broken promise | fixed |
+| [merge-frees-an-early-close-with-a-relative-lock](merge-frees-an-early-close-with-a-relative-lock.md) | 1 | broken promise | **open** |
 | [merge-frees-an-early-close-with-two-unborn-parents](merge-frees-an-early-close-with-two-unborn-parents.md) | 1 | broken promise | fixed |
 | [merge-takes-an-early-close-for-a-justice](merge-takes-an-early-close-for-a-justice.md) | 1 | broken promise | fixed |
 | [no-route-passes-for-a-stopped-group](no-route-passes-for-a-stopped-group.md) | 1 | broken promise | fixed |
@@ -675,6 +680,7 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [gateway-without-a-stream-is-silent](gateway-without-a-stream-is-silent.md) | 2 | broken promise | fixed |
 | [gossip-misses-events](gossip-misses-events.md) | 2 | broken promise | fixed |
 | [group-in-doubt-leaves-a-close-without-a-child](group-in-doubt-leaves-a-close-without-a-child.md) | 2 | broken promise | fixed |
+| [healed-cut-exhausts-a-hosts-memory](healed-cut-exhausts-a-hosts-memory.md) | 2 | broken promise | **open** |
 | [held-ladder-is-spared-for-a-local-rule](held-ladder-is-spared-for-a-local-rule.md) | 2 | broken promise | fixed |
 | [honest-nodes-swell-a-flood](honest-nodes-swell-a-flood.md) | 2 | broken promise | fixed |
 | [idle-connections-keep-a-rescue-out](idle-connections-keep-a-rescue-out.md) | 2 | broken promise | fixed |
@@ -711,8 +717,10 @@ Each page says which check found the bug, and names its **Cases**, which are [bl
 | [marked-node-takes-a-backup-twice](marked-node-takes-a-backup-twice.md) | 2 | broken promise | fixed |
 | [merge-forgets-a-records-funding](merge-forgets-a-records-funding.md) | 2 | broken promise | fixed |
 | [merge-holds-a-justice-for-its-lock-time](merge-holds-a-justice-for-its-lock-time.md) | 2 | broken promise | fixed |
+| [merge-holds-a-justice-whose-lock-has-ended](merge-holds-a-justice-whose-lock-has-ended.md) | 2 | broken promise | **open** |
 | [merge-revives-a-payment-that-both-stores-bumped](merge-revives-a-payment-that-both-stores-bumped.md) | 2 | broken promise | fixed |
 | [narrow-builders-make-rescues-late](narrow-builders-make-rescues-late.md) | 2 | broken promise | fixed |
+| [narrowed-builder-gets-gossip-late](narrowed-builder-gets-gossip-late.md) | 2 | broken promise | **open** |
 | [new-group-refuses-its-newer-backup](new-group-refuses-its-newer-backup.md) | 2 | broken promise | fixed |
 | [next-block-cancels-a-groups-expiries](next-block-cancels-a-groups-expiries.md) | 2 | broken promise | fixed |
 | [nothing-crosses-between-two-feeds](nothing-crosses-between-two-feeds.md) | 2 | broken promise | fixed |

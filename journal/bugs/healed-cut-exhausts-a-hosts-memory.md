@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** [the second run of 12,000 nodes](../second-run-of-12000.md)
-- **Cases:** none
+- **Cases:** `no_node_dies_in_a_large_runs_cut`
 - **Tests:** none
 
 ## Known issue
@@ -24,3 +24,4 @@ Not traced. Relay 768 had 600 MB during the cut, while the median relay had 480.
 ## Left to try
 
 Measure one relay's peak while it leaves a full block for two others, beside d8508d99, and make that the case. Hold one block's transactions at a time.
+It has no case on one machine yet. Its case reads a large run's reports, so CI leaves it unproven.

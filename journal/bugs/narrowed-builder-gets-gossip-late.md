@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Kind:** broken promise
 - **Found by:** [the second run of 12,000 nodes](../second-run-of-12000.md)
-- **Cases:** none
+- **Cases:** `no_package_is_late_in_a_large_runs_storm`
 - **Tests:** none
 
 ## Known issue
@@ -23,3 +23,4 @@ Not traced. At the first reading, five seconds in, each of those three said that
 ## Left to try
 
 Make a case from `lab/tools/narrow-builder`, with such a node. Have a builder give a contract's package to its short and narrow fellows however it came, and have a narrow one pull those first.
+It has no case on one machine yet. Its case reads a large run's reports, so CI leaves it unproven.

@@ -75,3 +75,32 @@ def merge_holds_no_justice_for_its_lock_time(has_lock_time: bool) -> str | None:
         node.armpackage([Tx([cheat.out(0)], 2_000, locktime=500).hex])
         code, _ = command(node, "packages", "restore", backup, "--merge")
         return None if happens(lambda: builder.holds(justice), 4) else f"the merge exits {code}, and the justice is not sent: {node.listatrisk()['held']} held"
+
+
+@reporting_case
+def merge_holds_an_early_close_whose_only_lock_is_relative(is_early: bool) -> str | None:
+    """The node has state 41, and the other store 42. In the control the funding confirms before the node's arming."""
+    with builder_and_relay() as (builder, node):
+        other, funding = another_store(builder), Tx([coin(1)], 500)
+        revoked = Tx([funding.out(0)], 2_041, sequence=4)
+        if is_early:
+            node.armpackage([revoked.hex])
+        builder.block(funding), node.reaches(2), other.reaches(2)
+        if not is_early:
+            node.armpackage([revoked.hex])
+        other.armpackage([Tx([funding.out(0)], 2_042, sequence=400).hex])
+        return merge_and_wait(builder, node, other, revoked)
+
+
+@reporting_case
+def merge_holds_no_justice_whose_lock_ended_before_its_cheat(ends_after_the_arming: bool) -> str | None:
+    """As above, with three blocks before the cheat. In the control the lock has ended at the arming."""
+    with builder_and_relay() as (builder, node):
+        other, cheat = another_store(builder), Tx([coin(1)], 500)
+        justice = Tx([cheat.out(0)], 5_000, locktime=3 if ends_after_the_arming else 1)
+        other.armpackage([justice.hex])
+        succeed(other, "packages", "backup", backup := other.dir / "backup"), other.stop()
+        builder.mine(3), builder.block(cheat), node.reaches(5)
+        node.armpackage([Tx([cheat.out(0)], 2_000, locktime=500).hex])
+        code, _ = command(node, "packages", "restore", backup, "--merge")
+        return None if happens(lambda: builder.holds(justice), 4) else f"the merge exits {code}, and the justice is not sent"
