@@ -86,7 +86,7 @@ In the storm it was 0.48 to 0.85 s in each minute but that of the narrow network
 |---|---|---|
 | [18 rescues and 20 payments](bugs/narrowed-builder-gets-gossip-late.md) | [Each such rescue](../results/scale/12000-second/director.txt) was at a builder in 0.1 s, and at narrowed ones only when their line was freed | Where it waited |
 | [275 relays died, and seven rescues with them](bugs/healed-cut-exhausts-a-hosts-memory.md) | They were on the 57 hosts that had been cut off, which ran out of memory after the healing. The director's wallets try no other node, so those seven were never acknowledged, and missed their deadlines. | What takes the memory |
-| [Four packages after the cut](bugs/slow-disk-or-stacked-faults-are-late.md) | They took up to 14.9 s besides the cut. The three that the report prints are payments. | Why |
+| [Four payments after the cut](bugs/slow-disk-or-stacked-faults-are-late.md) | They were sent on the larger side, and reached the 38th builder 14.5 to 14.9 s after the healing. Builders 3, 23, 35 and 39 lacked them, which had all been cut off. No rescue was late. | Where they waited |
 | 190 nodes ended on the losing branch, and 19,695 transactions of the cut could not be asked about | The examples are on cut-off hosts, 25 of which also filled their disks | That all are |
 | Six transactions count as lost | All were acknowledged shortly before a power cut, as was the rehearsal's one | **That they too were bumped.** We gave the machines back before merging. |
 | 1,573 in the storm could not be asked about | They were on ten hosts | Why |
@@ -99,7 +99,7 @@ In the storm it was 0.48 to 0.85 s in each minute but that of the narrow network
 
 1. **The narrow network.** It is 5% of the storm's time and 15% of its builders, so it sets every p99 while it binds. To the other 34 builders the p99 by courier was then 0.55 s.
 2. **A relay's memory at a switch of full blocks**, which 52 cannot have at once in 32 GB.
-3. **Blocks on full hosts.** They take 46 times their limit at the median. Late in the storm, signatures were 13 to 20% of three hosts that we profiled, and no other function stood out.
+3. **Blocks on full hosts.** They take 46 times their limit at the median. Late in the storm, signatures were at least 13 to 20% of three hosts that we looked at, and no other function had 3%.
 4. **Packets.** The median builder's host passed 18,000 to 26,000 a second in the storm, against a goal of 15,000. [Most writes go to different couriers](builders-loop.md), so only fewer messages would cut them.
 
 Our wrong guess was that the rehearsal would show whatever a full host does in the cut. Its two cut-off hosts had at most a gigabyte left, which we saw and did not follow up.

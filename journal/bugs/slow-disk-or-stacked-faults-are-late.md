@@ -15,7 +15,7 @@ After a partition of a minute at peak traffic, or several faults in a row, a pac
 
 When a partition of a minute or more heals in a tie at peak, or faults follow each other, what was sent meanwhile can take over ten seconds to reach the other side's builders: 13.2 s was seen, and 26 s was simulated. What the other side has confirmed crosses in the order of its blocks unless a courier brings it, so a high fee may not help a payment. Nothing is lost, so leave a margin before a deadline.
 
-[Among 12,000 real nodes](../second-run-of-12000.md), four of 2,544 packages took up to 14.9 s after a cut of a minute.
+[Among 12,000 real nodes](../second-run-of-12000.md), four payments among 2,544 timed packages took up to 14.9 s after a cut of a minute.
 
 ## Cause
 
