@@ -6,6 +6,7 @@ Where any page of the journal names a file as `070efa2:results/NAME`, give that 
 
 | | |
 |---|---|
+| [Speed beside d8508d99](speed-beside-d8508d99.md) | A builder's cost and the hostile benchmark on five seeds, with one failed run |
 | [Beside f7429a71](beside-f7429a71.md) | The hostile and calm benchmarks and a relay's cost, with one failed run |
 | [The final comparison](final-comparison.md) | 639adf65 beside 070efa2, and 12,000 simulated nodes |
 | [Earlier figures](earlier-figures.md) | What the manual gave before the final comparison |
