@@ -101,6 +101,7 @@ In the storm it was 0.48 to 0.85 s in each minute but that of the narrow network
 2. **A relay's memory at a switch of full blocks**, which 52 cannot have at once in 32 GB.
 3. **Blocks on full hosts.** They take 46 times their limit at the median. Late in the storm, signatures were at least 13 to 20% of three hosts that we looked at, and no other function had 3%.
 4. **Packets.** The median builder's host passed 18,000 to 26,000 a second in the storm, against a goal of 15,000. [Most writes go to different couriers](builders-loop.md), so only fewer messages would cut them.
+5. **A builder's cost.** Its main thread is [at 0.74 of d8508d99's](runs/speed-beside-d8508d99.md), and its links' thread no cheaper, so the whole is at 0.91. [One receipt](summaries.md) saved a tenth where scripted peers had promised 30%.
 
 Our wrong guess was that the rehearsal would show whatever a full host does in the cut. Its two cut-off hosts had at most a gigabyte left, which we saw and did not follow up.
 
