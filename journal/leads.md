@@ -74,6 +74,7 @@ From [the second run](second-run-of-12000.md#the-failures-traced):
 - The two builders that lost power were not seen in time to hold about 6,000 packages each. Their observers' records were cut too.
 - Two cases of summaries outside CI each failed once on busy cores: one with "a delivery was not told", and one beside f7429a71.
 - The model of merges [loses a watch among three stores](merges.md) with `MERGE_SEED=7672`. That could be a loss, and is not traced.
+- A backup whose first line is lost skips its ended records. A cure in f86dd196 had no test, and made `a_replaced_ladder_stays_ended_if_it_is_moved_and_its_bump_is_not` fail by taking one more record, so it was undone.
 - A node that is only cut off still gives quotes, where the specification says -28.
 - A merge frees a close without a slot if the other store abandoned a later one with a slot. That was seen twice, before the last cures of merges.
 - `a_tip_from_the_future_grows_stale_like_any_other` failed once on a busy disk, and the control of `a_member_that_missed_the_upgrade_goes_on_when_it_returns` once.

@@ -37,13 +37,6 @@ impl Line {
         self.stamp.max(rows.highest().0)
     }
 
-    /// Whether its record would be imported as wanted, whatever the line says.
-    pub fn seems_live(&self) -> bool {
-        let mut calls = History::default();
-        self.bytes().inspect(|bytes| calls.add(bytes));
-        calls.has_wishes()
-    }
-
     pub fn has_ended(&self) -> bool {
         self.kind != "abandonment" && ["abandoned", "superseded"].contains(&self.state.as_str())
     }

@@ -24,8 +24,7 @@ type Lines = Box<dyn Iterator<Item = io::Result<Vec<u8>>>>;
 struct Batch {
     records: Vec<String>,
     digits: usize,
-    /// Earlier releases wrote records that later calls had ended as if they were live. A file without its first
-    /// line may be from any release.
+    /// Earlier releases wrote records that later calls had ended as if they were live.
     skips_ended: bool,
     /// Whether some are not armed. Those may need an ancestor that comes before them, and the best should be first.
     is_ordered: bool,
@@ -156,7 +155,7 @@ impl Batch {
         let bytes = (!self.plan.is_plain()).then(|| line.bytes()).flatten();
         let planned =
             bytes.map(|bytes| self.plan.apply(&bytes).map(|it| faster_hex::hex_string(&it)));
-        if self.skips_ended && line.has_ended() && line.seems_live() || planned == Some(None) {
+        if self.skips_ended && line.has_ended() || planned == Some(None) {
             self.count("ended".to_owned());
         } else if let Some(record) = planned.flatten().or(line.record) {
             self.is_ordered |= line.state != "armed";

@@ -125,11 +125,6 @@ impl History {
         self.calls.iter().map(|call| call.stamp).max().unwrap_or_default()
     }
 
-    /// Whether any of its calls wants something that has not ended.
-    pub fn has_wishes(&self) -> bool {
-        self.calls.iter().any(Call::is_wanted)
-    }
-
     /// How many calls it has.
     pub fn count(&self) -> usize {
         self.calls.len()
